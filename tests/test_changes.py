@@ -400,6 +400,17 @@ def test_revert_names_a_change_whose_time_is_in_doubt(named: Node, key: str, tmp
         assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).body == held
 
 
+def test_revert_puts_back_an_edit_that_was_replaced_at_once(named: Node, key: str, tmp_path: Path) -> None:
+    revert, keys = archived(named, key, tmp_path / "a"), [f"{key}/{number}" for number in range(10)]
+    for name in keys:
+        for writer in ("editor", "vandal"):
+            assert named.http("PUT", f"/v1/keys/{name}", writer.encode(), signed(writer)).status < 300
+    printed = lines(as_admin(named.url, "follow", f"--out={tmp_path / 'a'}", "--once").stdout.encode())
+    assert not any(change.get("replaced") for change in printed)
+    assert as_admin(named.url, *revert).returncode == 0
+    assert {named.http("GET", f"/v1/keys/{name}", None, signed("admin")).body for name in keys} == {b"editor"}
+
+
 def test_revert_names_a_key_that_was_erased(named: Node, key: str, tmp_path: Path) -> None:
     revert = write_in_turn(named, key, tmp_path / "a", ("editor", b"good"), ("vandal", b"spam"))
     # In two steps, as the ring's part would name the gateways of earlier tests as away.

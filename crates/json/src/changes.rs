@@ -56,6 +56,9 @@ pub struct ChangesRequest {
 pub struct Changes {
     /// Each key's are in order. One that was soon replaced may be left out, and one may be repeated.
     pub changes: Vec<Change>,
+    /// For an archive, and not to be applied: earlier states of some of those keys, which another writer soon replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced: Vec<Change>,
     /// For the next request.
     pub cursor: String,
     /// Spans whose changes are held up, as when they have no quorum. They follow later.
@@ -97,6 +100,9 @@ pub struct Change {
     pub value: Option<crate::sets::Content>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deleted: bool,
+    /// It is from the reply's `replaced`, and so may be older than a state that was given before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replaced: bool,
     /// The place of a deletion, or of a set's change, in its range's order. The former is for a put's `if_absent_since`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tick: Option<u64>,
@@ -115,6 +121,7 @@ impl Change {
             tick: (deleted || record.is_set()).then(|| record.changed_at().0),
             key: Blob(record.key),
             deleted,
+            replaced: false,
         }
     }
 

@@ -99,8 +99,15 @@ async fn follow(
             Moment::now(),
         );
         let found: Result<ringkeep_core::Changes, _> = expect(service.node.call_by(request, deadline).await)?;
-        let ringkeep_core::Changes { records, reread, forgotten_until, lagging, is_caught_up, cursor } =
-            found?;
+        let ringkeep_core::Changes {
+            records,
+            replaced,
+            reread,
+            forgotten_until,
+            lagging,
+            is_caught_up,
+            cursor,
+        } = found?;
         // Its token may have been withdrawn, which the guard judges. A client that has gone must not keep a place.
         let must_return =
             !std::sync::Arc::ptr_eq(&tokens, &service.credentials.get()) || socket.has_hung_up();
@@ -108,6 +115,9 @@ async fn follow(
         if !records.is_empty() || !reread.is_empty() || must_return || is_hoarding || Moment::now() >= until {
             return Ok(Changes {
                 changes: records.into_iter().map(|record| Change::new(record, values)).collect(),
+                replaced: (replaced.into_iter().filter(|_| values))
+                    .map(|record| Change { replaced: true, ..Change::new(record, true) })
+                    .collect(),
                 cursor: cursor_text(&cursor),
                 lagging: lagging.into_iter().map(IdSpan::from).collect(),
                 forgotten_until: Some(time_text(forgotten_until)),

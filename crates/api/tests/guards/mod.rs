@@ -30,6 +30,7 @@ pub fn set_of(members: &[String]) -> Record {
 fn changes(records: Vec<Record>) -> Response {
     Response::Changes(Ok(Changes {
         records,
+        replaced: Vec::new(),
         reread: Vec::new(),
         forgotten_until: Tick(0),
         lagging: Vec::new(),

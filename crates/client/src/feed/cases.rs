@@ -243,6 +243,9 @@ impl Cases {
         forgotten_until: SystemTime,
     ) {
         let Some(case) = self.0.get_mut(&Id::of_key(&change.key.0)) else { return };
+        if case.latest.as_ref().is_some_and(|it| it.is_past(change)) {
+            return;
+        }
         let (state, editable) = (State::of(change), content.editable);
         if !change.deleted {
             case.is_erased = content.hash.is_none();

@@ -76,14 +76,22 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
         };
         // A wrong address should show at once.
         let patience = if has_begun && !args.once { Duration::MAX } else { client.timeout() };
-        let (mut reply, mut lines) = (source.next(request, patience).await?, Vec::new());
+        let (mut reply, mut lines, mut shown) =
+            (source.next(request, patience).await?, Vec::new(), Vec::new());
         let is_last = args.once && reply.caught_up;
-        Line::take_from(&mut reply).for_each(|line| line.write(&mut lines));
+        for line in Line::take_from(&mut reply) {
+            let start = lines.len();
+            line.write(&mut lines);
+            // In what is printed, a key only moves forward.
+            if !args.quiet && !matches!(line, Line::Change(change) if change.replaced) {
+                shown.extend_from_slice(&lines[start..]);
+            }
+        }
         let Changes { cursor: next, lagging, .. } = reply;
         continues = tokio::task::block_in_place(|| {
             if !args.quiet {
                 let mut stdout = io::stdout().lock();
-                words::print_json_lines(&mut stdout, io::stdout().is_terminal(), &lines)?;
+                words::print_json_lines(&mut stdout, io::stdout().is_terminal(), &shown)?;
                 stdout.flush()?;
             }
             archive.as_mut().map_or(Ok(true), |archive| archive.append(&lines, &prefix, &next))

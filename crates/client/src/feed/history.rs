@@ -47,6 +47,11 @@ impl State {
         }
     }
 
+    /// Whether that line of an archive only repeats a state from before this one.
+    pub fn is_past(&self, change: &Change) -> bool {
+        change.replaced && (change.moment(), change.revision) <= (self.time, self.revision)
+    }
+
     /// Whether the key surely had no state between the two, in a ring that has forgotten no later deletion.
     pub fn follows(&self, earlier: &State, was_reread: bool, forgotten_until: SystemTime) -> bool {
         let is_next = self.revision.checked_sub(1) == Some(earlier.revision);
@@ -67,7 +72,9 @@ pub async fn run(_: Client, args: Args, _: bool) -> anyhow::Result<Exit> {
     archive.find([key].into_iter(), |_, line| {
         match &line {
             Line::Reread(Reread { span, .. }) => was_reread |= (span.first.0..=span.last.0).contains(&id),
-            Line::Change(change) if change.key.0 == key => {
+            Line::Change(change)
+                if change.key.0 == key && !last.as_ref().is_some_and(|it| it.is_past(change)) =>
+            {
                 let (state, was_reread) = (State::of(change), std::mem::take(&mut was_reread));
                 let earlier = last.replace(state.clone());
                 if earlier.as_ref() == Some(&state) {

@@ -64,7 +64,8 @@ impl Line {
 
     fn take_from(reply: &mut Changes) -> impl Iterator<Item = Line> {
         let reread = |span| Line::Reread(Reread { span, forgotten_until: reply.forgotten_until.clone() });
-        reply.reread.drain(..).map(reread).chain(reply.changes.drain(..).map(Line::Change))
+        let changes = reply.replaced.drain(..).chain(reply.changes.drain(..));
+        reply.reread.drain(..).map(reread).chain(changes.map(Line::Change))
     }
 }
 

@@ -92,6 +92,8 @@ pub struct Follow {
 pub struct Changes {
     /// Graves too. Each key's are in order. They have their trails, without the notes.
     pub records: Vec<Record>,
+    /// For some of those, an earlier value that another writer soon replaced. It may have been given before.
+    pub replaced: Vec<Record>,
     /// `records` has every record of these spans.
     pub reread: Vec<Span>,
     /// Deletions up to this time may be forgotten.
@@ -112,4 +114,20 @@ pub enum FeedRefusal {
     DamagedCursor,
     #[error("the cursor is another ring's; use a node of that ring, or begin again with no cursor")]
     ForeignCursor,
+}
+
+/// How long an orderer keeps a value that no poll may have seen. That is three laps of a large ring.
+pub const REPLACED_LIFE: std::time::Duration = std::time::Duration::from_secs(10);
+
+impl Record {
+    /// Whether undoing the writer of the key's later state may need this one.
+    pub(crate) fn is_worth_keeping_under(&self, later: &Record) -> bool {
+        let writers = [self, later].map(|it| it.trail.as_ref().and_then(|trail| trail.writer.as_deref()));
+        writers[0] != writers[1] && self.fits_before(later)
+    }
+
+    /// The two take no more of a page than one long record.
+    pub(crate) fn fits_before(&self, later: &Record) -> bool {
+        self.changed_at() < later.changed_at() && self.len() + later.len() <= super::VALUE_LEN_MAX
+    }
 }

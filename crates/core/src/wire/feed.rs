@@ -50,4 +50,6 @@ pub struct ChangePage {
     /// Deletions up to this time may be forgotten. Release 0.4.0 doesn't say.
     #[n(6)] pub forgotten_until: Option<Tick>,
     #[n(7)] pub era: Option<Era>,
+    /// Earlier states of some of the records, since the poll's tick. Release 0.5.0 sends none, and reads past them.
+    #[n(8)] pub replaced: Option<Vec<Record>>,
 }

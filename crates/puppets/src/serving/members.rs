@@ -210,6 +210,7 @@ impl Visit<'_> {
                 records: Vec::new(),
                 forgotten_until: Some(Tick(0)),
                 era: Some(Era::default()),
+                replaced: None,
             })),
             false => Polled::Refused(Some(range.route.clone())),
         };

@@ -555,3 +555,28 @@ fn a_client_that_has_every_followers_place_gives_one_up_to_another() -> Checked 
     assert!(answers[300].is_ok());
     Ok(())
 }
+
+fn write_as(ring: &mut Ring, writer: &str, value: Option<&'static str>) -> Checked {
+    let change = value.map_or(Change::Delete, |value| Change::Put(value.into()));
+    let write = Write { writer: Some(writer.into()), ..Write::new("key".into(), change, Vec::new()) };
+    assert!(ring.ask(1, Request::Write(write))?.is_ok());
+    Ok(())
+}
+
+/// With a pause, the first value waits at the followed node, and otherwise at its orderer.
+#[test]
+fn a_value_that_another_writer_soon_replaces_still_reaches_a_follower() -> Checked {
+    on_some_seeds(5, settings(), |ring| {
+        for (pause, spam) in [(0, Some("spam")), (0, None), (2 * SECOND, Some("spam"))] {
+            let start = follow(ring, 0, None)?.cursor;
+            write_as(ring, "editor", Some("good"))?;
+            ring.run_for(pause)?;
+            write_as(ring, "vandal", spam)?;
+            write_as(ring, "vandal", Some("more"))?;
+            ring.run_for(2 * SECOND)?;
+            let Changes { records, replaced, .. } = follow(ring, 0, Some(&start))?;
+            assert_eq!(Vec::from_iter(replaced.iter().chain(&records).map(|it| &it.value)), ["good", "more"]);
+        }
+        Ok(())
+    })
+}

@@ -12,6 +12,7 @@ mod pages;
 mod polls;
 mod proposals;
 mod recalls;
+mod replaced;
 mod requests;
 mod sessions;
 mod strides;
@@ -88,6 +89,10 @@ impl Orderer {
         for claim in self.claims.values_mut().filter(|claim| claim.roster.seat_of(member).is_some()) {
             claim.note_clock(env, member, clock);
         }
+    }
+
+    pub fn drop_spare_values(&mut self) {
+        self.requests.replaced.drop_values();
     }
 
     pub fn is_idle(&self) -> bool {
@@ -192,7 +197,12 @@ impl Orderer {
             ToOrderer::WantsVouches { id, gap_s } => claim_at(&mut self.claims, id)
                 .into_iter()
                 .for_each(|it| self.vouching.receive(env, it, gap_s)),
-            ToOrderer::Poll(poll) => self.polls.receive(from.contact, poll, env.cx.now),
+            ToOrderer::Poll(poll) => {
+                if !poll.interest.keys_only {
+                    self.requests.replaced.note_poll(env.cx.now);
+                }
+                self.polls.receive(from.contact, poll, env.cx.now);
+            }
             ToOrderer::Reply { at, tag, reply } => self.handle_reply(env, from, (at, tag), reply),
             ToOrderer::Refused { span, epoch, reason } => self.handle_refusal(env, from, span, epoch, reason),
             ToOrderer::Volunteer(peer) if peer.id() == from.id() => {
@@ -406,6 +416,7 @@ impl Orderer {
     pub fn tidy(&mut self, env: &mut Env) {
         self.requests.sessions.tidy(env);
         self.requests.recalls.tidy(env.cx.now);
+        self.requests.replaced.tidy(env.cx.now);
         self.candidates.tidy(env.cx.now);
         self.withdrawals.tidy(env);
         self.claims.values_mut().for_each(|claim| claim.fills.forget_idle(env.cx.now));
@@ -459,7 +470,7 @@ impl Orderer {
             self.checks.stir();
             self.polls.stir();
         }
-        let has_polled = self.polls.advance(env, &mut self.claims, &self.requests.proposals);
+        let has_polled = self.polls.advance(env, &mut self.claims, &self.requests);
         self.checks.advance(env, &mut self.claims, || self.requests.unchosen())
             || has_polled
             || has_vouched

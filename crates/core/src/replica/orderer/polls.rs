@@ -1,6 +1,6 @@
 //! The change feed at the orderer: a poll is answered with the records whose ticks are above the follower's.
 //!
-//! Nothing is kept between polls. A page is shown under rule 12, as a scan's is.
+//! Nothing is kept between polls but [`Replaced`] values. A page is shown under rule 12, as a scan's is.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,8 @@ use super::claim::Claim;
 use super::claim::confirmation::{Answer, Confirmation};
 use super::claim_at;
 use super::pages::PagePacer;
-use super::proposals::Proposals;
+use super::replaced::Replaced;
+use super::requests::Requests;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::replica::env::Env;
 use crate::rules::Ticks;
@@ -89,12 +90,7 @@ impl Polls {
     }
 
     /// Returns whether there was any work.
-    pub fn advance(
-        &mut self,
-        env: &mut Env,
-        claims: &mut BTreeMap<Id, Claim>,
-        proposals: &Proposals,
-    ) -> bool {
+    pub fn advance(&mut self, env: &mut Env, claims: &mut BTreeMap<Id, Claim>, requests: &Requests) -> bool {
         if !std::mem::take(&mut self.has_news) {
             return false;
         }
@@ -102,7 +98,7 @@ impl Polls {
             let first = job.poll.span.first;
             let claim = claim_at(claims, first).filter(|_| !env.cx.is_due(job.arrived + WAIT_MAX));
             let reply = match claim {
-                Some(claim) => job.advance(env, claim, proposals, &mut self.pacer),
+                Some(claim) => job.advance(env, claim, requests, &mut self.pacer),
                 None => Some(refusal(env, first)),
             };
             reply.map(|reply| job.answer(env, reply)).is_none()
@@ -152,7 +148,7 @@ impl Job {
         &mut self,
         env: &mut Env,
         claim: &mut Claim,
-        proposals: &Proposals,
+        requests: &Requests,
         pacer: &mut PagePacer,
     ) -> Option<Polled> {
         if !claim.roster.keeps_trails() {
@@ -172,7 +168,7 @@ impl Job {
         }
         let draft = self.draft.as_mut()?;
         if draft.check.is_none() {
-            draft.read(env, &self.poll.interest)?;
+            draft.read(env, &self.poll.interest, &requests.replaced)?;
             // A recovery may lose the bounds and keep the records, which would then be news for ever.
             draft.page.records.iter().for_each(|record| claim.ticker.ticks.advance_to(record.changed_at()));
             if draft.is_paced {
@@ -183,7 +179,7 @@ impl Job {
         }
         let (read_at, check) = draft.check.as_mut()?;
         check.pursue(env, claim);
-        let saw_unchosen = || proposals.has_unchosen(draft.span, *read_at);
+        let saw_unchosen = || requests.proposals.has_unchosen(draft.span, *read_at);
         orderers_copy_stands(*read_at, check.confirmed(claim), saw_unchosen).then_some(())?;
         let Draft { span, page, .. } = self.draft.take()?;
         let cut_at = Some(span.last).filter(|last| *last != self.poll.span.last);
@@ -234,6 +230,7 @@ impl Job {
                 records: Vec::new(),
                 forgotten_until: Some(forgotten_until),
                 era: Some(ticks.offered().era),
+                replaced: None,
             },
             began: env.cx.now,
             unread: Some(span),
@@ -247,7 +244,7 @@ impl Job {
 
 impl Draft {
     /// `None` while records are fetched. After that, the span is what the page covers.
-    fn read(&mut self, env: &mut Env, interest: &Interest) -> Option<()> {
+    fn read(&mut self, env: &mut Env, interest: &Interest, replaced: &Replaced) -> Option<()> {
         let above = self.above;
         let has_changed =
             |bucket: &Summary| bucket.count > 0 && above.is_none_or(|tick| bucket.newest > tick);
@@ -274,6 +271,13 @@ impl Draft {
                 {
                     let record = for_followers(record, interest.keys_only);
                     self.room = self.room.saturating_sub(RECORD_OVERHEAD + record.len());
+                    let wanted_above = above.filter(|_| !interest.keys_only);
+                    if let Some(earlier) =
+                        wanted_above.and_then(|tick| replaced.before(&record, id, self.ballot, tick))
+                    {
+                        self.room = self.room.saturating_sub(RECORD_OVERHEAD + earlier.len());
+                        self.page.replaced.get_or_insert_default().push(earlier);
+                    }
                     self.page.records.push(record);
                 }
                 if self.room == 0 {

@@ -11,6 +11,7 @@ use super::expiry::{
 use super::pages::Pages;
 use super::proposals::{OVERHEAD, Proposals, Trouble};
 use super::recalls::Recalls;
+use super::replaced::Replaced;
 use super::sessions::{Arrival, Sessions};
 use crate::context::pace::RealTime;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
@@ -49,6 +50,7 @@ pub(super) struct Requests {
     pub proposals: Proposals,
     pub pages: Pages,
     pub recalls: Recalls,
+    pub replaced: Replaced,
     held_len: usize,
 }
 

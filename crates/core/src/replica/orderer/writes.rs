@@ -97,6 +97,9 @@ impl Requests {
         if !kept("no-answer-from-memory") && !written.applied {
             return self.answer(env, client, Outcome::Written(written));
         }
+        if let (Some(old), Some(new)) = (&tip, &record) {
+            self.replaced.note_write(env.cx.now, claim, id, old, new);
+        }
         let entry = client.sender.contact;
         // Receipts save half a round trip, which is not worth their cost on one network, in a bundle, on a full
         // uplink, or behind a backlog, where they are most of an accept.

@@ -3,11 +3,12 @@
 //! Between two requests it may have used its cursor through another node, and seen later states there. So a page whose
 //! poll was sent before the request came is *stale*. It is given only once its span has been polled again.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rangemap::RangeInclusiveMap;
 
-use super::queue::{Queue, REPLY_LEN_MAX, Spans, in_turn, parts};
+use super::queue::{Queue, REPLY_LEN_MAX, Spans, Waiting, in_turn, parts};
 use super::rounding::{STEPS_SHORT, era, gap, lowest, round_down, share, ticks};
 use crate::types::{Id, Interest, Record, Since, Span, Tick, Time, kept, ms, secs};
 use crate::wire::ChangePage;
@@ -122,7 +123,12 @@ impl Follower {
     /// Drops the page that has a value of that key, if one waits.
     pub fn drop_value(&mut self, id: Id) {
         let page = |queue: &Queue| {
-            queue.records.get(&id).filter(|(it, _)| !it.is_grave()).and(queue.spans.get(&id)).map(Span::from)
+            queue
+                .records
+                .get(&id)
+                .filter(|it| !it.states().all(Record::is_grave))
+                .and(queue.spans.get(&id))
+                .map(Span::from)
         };
         for span in [page(&self.fresh), page(&self.stale)].into_iter().flatten() {
             self.fresh.take(span);
@@ -145,7 +151,7 @@ impl Follower {
     }
 
     pub fn waiting_records(&mut self) -> impl Iterator<Item = &mut Record> {
-        self.fresh.records.values_mut().chain(self.stale.records.values_mut()).map(|(record, _)| record)
+        self.fresh.records.values_mut().chain(self.stale.records.values_mut()).map(|it| &mut it.record)
     }
 
     pub fn queued_len(&self) -> usize {
@@ -212,7 +218,13 @@ impl Follower {
 
     /// The poll must have been sent since this follower came, and since any other of these IDs ended. Its keys then only
     /// move forward.
-    pub fn take_page(&mut self, (span, asked): (Span, Since), sent_at: Time, page: &ChangePage, ids: &[Id]) {
+    pub fn take_page(
+        &mut self,
+        (span, asked): (Span, Since),
+        sent_at: Time,
+        page: &ChangePage,
+        (ids, replaced): (&[Id], &BTreeMap<Id, &Record>),
+    ) {
         let ChangePage { closed, recovered_at, era, is_whole, .. } = *page;
         self.forgotten_until = self.forgotten_until.max(page.forgotten_until.unwrap_or(closed));
         for (span, Reach { since: had, .. }) in Vec::from_iter(self.within(span)) {
@@ -233,7 +245,11 @@ impl Follower {
                     && above.is_some_and(|above| above.is_none_or(|tick| record.changed_at() > tick))
                     && record.key.starts_with(&self.interest.prefix)
             };
-            let records = ids.iter().zip(&page.records).filter(is_news).map(|(id, it)| (*id, it.clone()));
+            let waiting = |(id, record): (&Id, &Record)| {
+                let earlier = replaced.get(id).copied().filter(|it| is_news(&(id, it)));
+                (*id, Waiting::new(record.clone(), earlier.cloned()))
+            };
+            let records = ids.iter().zip(&page.records).filter(is_news).map(waiting);
             let news = Queue::of_page(span, above == Some(None), records);
             let is_fresh = sent_at >= self.fresh_from;
             if is_fresh {
@@ -284,7 +300,7 @@ impl Follower {
     }
 
     /// The next records, and the spans that they are the whole of.
-    pub fn give(&mut self, limit: usize) -> (Vec<Record>, Vec<Span>) {
+    pub fn give(&mut self, limit: usize) -> (Vec<Waiting>, Vec<Span>) {
         let (mut records, mut reread, from) = (Vec::new(), Vec::new(), self.turn);
         let (mut gained, front) = (0.0, self.fresh.front(from, limit));
         if front.iter().any(|span| self.fresh.is_altered(*span)) {
@@ -294,7 +310,7 @@ impl Follower {
         }
         for span in front {
             let taken = self.fresh.take(span);
-            records.extend(taken.records.into_values().map(|(record, _)| record));
+            records.extend(taken.records.into_values());
             taken.whole.iter().for_each(|whole| push_joined(&mut reread, whole.into()));
             let reached = Vec::from_iter(self.within(span).map(|(part, reach)| (part.range(), reach.since)));
             for (part, since) in &reached {

@@ -340,8 +340,10 @@ impl Asking {
         }
         let (serial, steps) = (env.cx.next_serial(), follower.steps(env.cx.now));
         let is_caught_up = records.is_empty() && reread.is_empty() || follower.is_owed_only(&lagging);
+        let (records, replaced): (_, Vec<_>) = records.into_iter().map(|it| (it.record, it.replaced)).unzip();
         Ok(Changes {
             records,
+            replaced: replaced.into_iter().flatten().collect(),
             reread,
             forgotten_until: follower.forgotten_until,
             lagging,

@@ -1,5 +1,6 @@
 //! When a place is polled and for whom, and what becomes of the reply.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -127,20 +128,22 @@ impl Feed {
             return;
         }
         let (Some(trip), room) = (self.end_trip(first), self.room()) else { return };
+        let replaced =
+            BTreeMap::from_iter(page.replaced.iter().flatten().map(|it| (Id::of_key(&it.key), it)));
         let (covered, mut was_urged) = (Span::new(asked.first, last), false);
         for rider in &trip.riders {
             let Some(Session { follower, .. }) = self.sessions.get_mut(rider) else { continue };
             was_urged |= follower.urges(covered);
             // A page with no room is as good as lost.
             match follower.queued_len() < 2 * room || ids.is_empty() {
-                true => follower.take_page((covered, trip.poll.since), trip.sent_at, page, &ids),
+                true => follower.take_page((covered, trip.poll.since), trip.sent_at, page, (&ids, &replaced)),
                 false => follower.drop_urged(covered),
             }
         }
         self.has_news = true;
         let first = self.places.fit(first, ordered, from.contact, env.cx.now);
         self.places.get(first).took = (env.cx.now - trip.sent_at).min(TOOK_MAX);
-        let len: usize = page.records.iter().map(|record| record.len()).sum();
+        let len: usize = page.records.iter().chain(page.replaced.iter().flatten()).map(|it| it.len()).sum();
         let is_cut_short = last < asked.last.min(ordered.last);
         let len_max = if is_cut_short { GROWTH * trip.poll.len_max as usize } else { 2 * len };
         // A second look at what has been read, or another follower's page, says nothing of how much is left.

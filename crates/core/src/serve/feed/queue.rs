@@ -1,4 +1,5 @@
-//! Pages that wait for a follower, merged so that each key has only its latest state.
+//! Pages that wait for a follower, merged so that each key has only its latest state, and the last that another
+//! writer replaced.
 
 use std::collections::BTreeMap;
 
@@ -24,23 +25,52 @@ pub(super) fn in_turn(spans: &Spans, from: Id) -> impl Iterator<Item = Span> {
     [rest].into_iter().chain(Span::ALL.without(rest)).flat_map(|half| parts(spans, half))
 }
 
+pub(super) struct Waiting {
+    pub record: Record,
+    pub replaced: Option<Record>,
+    print: u64,
+}
+
+impl Waiting {
+    pub fn new(record: Record, replaced: Option<Record>) -> Waiting {
+        let waiting = Waiting { replaced: replaced.filter(|it| it.fits_before(&record)), record, print: 0 };
+        Waiting { print: waiting.print_now(), ..waiting }
+    }
+
+    pub fn states(&self) -> impl Iterator<Item = &Record> {
+        [&self.record].into_iter().chain(&self.replaced)
+    }
+
+    fn print_now(&self) -> u64 {
+        self.states().fold(0, |seed, state| state.print(seed))
+    }
+
+    fn is_altered(&self) -> bool {
+        self.print_now() != self.print
+    }
+
+    fn after(self, earlier: Waiting) -> Waiting {
+        if self.is_altered() || earlier.is_altered() {
+            return self;
+        }
+        let overtaken = Some(earlier.record).filter(|it| it.is_worth_keeping_under(&self.record));
+        let replaced = [earlier.replaced, overtaken, self.replaced].into_iter().flatten();
+        Waiting::new(self.record, replaced.max_by_key(Record::changed_at))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
     pub spans: Spans,
     /// Those of which it has every record.
     pub whole: Spans,
-    /// Each with its print.
-    pub records: BTreeMap<Id, (Record, u64)>,
+    pub records: BTreeMap<Id, Waiting>,
     pub len: usize,
 }
 
 impl Queue {
-    pub fn of_page(span: Span, is_whole: bool, records: impl Iterator<Item = (Id, Record)>) -> Queue {
-        let printed = |record: Record| {
-            let print = record.print(0);
-            (record, print)
-        };
-        let records = BTreeMap::from_iter(records.map(|(id, record)| (id, printed(record))));
+    pub fn of_page(span: Span, is_whole: bool, records: impl Iterator<Item = (Id, Waiting)>) -> Queue {
+        let records = BTreeMap::from_iter(records);
         Queue {
             spans: (is_whole || !records.is_empty()).then(|| span.range()).into_iter().collect(),
             whole: is_whole.then(|| span.range()).into_iter().collect(),
@@ -63,16 +93,21 @@ impl Queue {
 
     /// Whether memory has changed a record since it came.
     pub fn is_altered(&self, span: Span) -> bool {
-        self.records.range(span.range()).any(|(_, (record, print))| record.print(0) != *print)
-            && kept("a-waiting-page-is-checked")
+        self.records.range(span.range()).any(|(_, it)| it.is_altered()) && kept("a-waiting-page-is-checked")
     }
 
     pub fn merge(&mut self, later: Queue) {
         later.whole.iter().for_each(|span| _ = self.take(span.into()));
         self.spans.extend(later.spans);
         self.whole.extend(later.whole);
-        let replaced = later.records.into_iter().filter_map(|(id, record)| self.records.insert(id, record));
-        self.len = self.len + later.len - replaced.map(|record| cost(&record)).sum::<usize>();
+        for (id, mut waiting) in later.records {
+            if let Some(earlier) = self.records.remove(&id) {
+                self.len -= cost(&earlier);
+                waiting = waiting.after(earlier);
+            }
+            self.len += cost(&waiting);
+            self.records.insert(id, waiting);
+        }
     }
 
     /// As much as one reply takes, from an ID on.
@@ -93,6 +128,6 @@ impl Queue {
     }
 }
 
-fn cost((record, _): &(Record, u64)) -> usize {
-    OVERHEAD + record.len()
+fn cost(waiting: &Waiting) -> usize {
+    waiting.states().map(|state| OVERHEAD + state.len()).sum()
 }
