@@ -413,3 +413,15 @@ fn two_quotes_that_may_be_stray_ones_are_no_success() {
     shell.run_with_input("import", table).exits(4).says("lines 2 to 4 are one row");
     shell.run_with_input("import --no-quotes", table).exits(0).says("4 records");
 }
+
+#[test]
+fn a_long_command_turns_from_a_node_that_is_cut_off_from_its_ring() {
+    let ((sound, mut shell), (cut_off, other)) = (StandIn::start(), StandIn::start());
+    cut_off.world().is_cut_off = true;
+    cut_off.world().refuse_put = Some(|_, _| Some(503));
+    shell.node += &format!(",{}", other.node);
+    shell.run_with_input("import", records("k", 20_000)).exits(0);
+    // A few may go before it has said so.
+    let misdirected = cut_off.world().puts;
+    assert!(sound.world().records.len() == 20_000 && misdirected < 5000, "{misdirected}");
+}

@@ -414,3 +414,15 @@ fn nothing_is_deleted_by_an_export_that_is_cut_or_damaged() {
     shell.write("list", whole);
     shell.run("delete --from list").exits(0).says("10 keys");
 }
+
+#[test]
+fn a_file_that_is_rewritten_during_its_import_is_named() {
+    let (node, shell) = StandIn::start();
+    shell.write("in", records("k", 2));
+    node.world().refuse_put = Some(|_, _| Some(503));
+    let mut import = shell.spawn("import in");
+    crate::shell::wait_until("it has begun", || node.world().puts > 0);
+    shell.write("in", records("other", 3));
+    node.world().refuse_put = None;
+    assert_eq!(import.wait(std::time::Duration::from_secs(60)).unwrap().code(), Some(4));
+}

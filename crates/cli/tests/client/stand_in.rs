@@ -64,7 +64,7 @@ pub struct World {
     /// Like a ring that keeps no trails.
     pub takes_no_keys: bool,
     pub has_no_feed: bool,
-    /// Its feed says that everything lags.
+    /// Its feed says that everything lags, and it is not ready.
     pub is_cut_off: bool,
     /// Deletions up to this tick may be forgotten. Every cursor has the tick 1.
     pub horizon: u64,
@@ -95,6 +95,7 @@ impl StandIn {
         let world = Shared::default();
         let routes = Router::new()
             .route("/healthz", get("alive\n"))
+            .route("/readyz", get(ready))
             .route("/v1/status", get(status))
             .route("/v1/check", get(check))
             .route("/v1/leave", post(leave))
@@ -192,6 +193,12 @@ async fn status(State(world): State<Shared>, headers: HeaderMap) -> Reply<Value>
     });
     status.as_object_mut().unwrap().extend(world.status.clone());
     Ok(Json(status))
+}
+
+async fn ready(State(world): State<Shared>) -> Reply<Value> {
+    let unready =
+        (StatusCode::SERVICE_UNAVAILABLE, Json(Problem { code: "not_ready".into(), ..problem(503) }));
+    if world.lock().unwrap().is_cut_off { Err(unready) } else { Ok(Json(Value::Null)) }
 }
 
 async fn check(State(world): State<Shared>) -> Json<Value> {

@@ -51,6 +51,11 @@ impl Pinned {
         fs::metadata(&self.path).is_ok_and(|now| stamp(&now) == self.stamp)
     }
 
+    /// Whatever has become of its name.
+    pub fn has_changed(&self) -> bool {
+        self.file.iter().flat_map(|file| file.metadata()).any(|now| stamp(&now) != self.stamp)
+    }
+
     pub fn whole(&self) -> Stretch {
         Stretch { file: self.clone(), start: 0, end: self.len() }
     }

@@ -98,7 +98,11 @@ impl Walk {
             backup,
             known: VecDeque::new(),
         };
-        span.map(|span| tasks.spawn(cutter.run(span, order, spool)));
+        let run = async move |span| {
+            cutter.source.client.watch_readiness().await;
+            cutter.run(span, order, spool).await
+        };
+        span.map(|span| tasks.spawn(run(span)));
         Ok(Walk { span, order, tally, arrivals, arrived: BTreeMap::new(), cutter: tasks })
     }
 

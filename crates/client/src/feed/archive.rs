@@ -349,6 +349,12 @@ impl Reader {
         let segment = |number| {
             let path = segment_path(folder, number);
             let len = fs::metadata(&path).with_context(|| format!("can't open {}", path.display()))?.len();
+            // One that was cut between two lines would pass for whole.
+            ensure!(
+                len >= if number == last { offset } else { SEGMENT_LEN },
+                "{} has been cut short",
+                path.display()
+            );
             Ok(Segment { path, number, len: if number == last { offset } else { len } })
         };
         let segments = (first..=last).filter(|number| *number < last || offset > 0).map(segment);
@@ -479,6 +485,8 @@ mod tests {
         fs::write(segment_path(folder, 2).with_extension("index"), [0; 36]).unwrap();
         fs::remove_file(segment_path(folder, 1)).unwrap();
         assert_eq!(revisions(folder, "b"), Vec::from_iter(4..=20));
+        fs::write(segment_path(folder, 3), line("a", 7)).unwrap();
+        assert!(Reader::open(folder).is_err());
         fs::remove_file(segment_path(folder, 3)).unwrap();
         assert!(Reader::open(folder).is_err());
         fs::remove_file(folder.join(CURSOR_FILE)).unwrap();

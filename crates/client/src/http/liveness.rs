@@ -3,10 +3,10 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use futures_util::future::select_ok;
+use futures_util::future::{join_all, select_ok};
 use tokio::time::{sleep, sleep_until, timeout};
 
-use super::{Client, HttpError, Node, STATUS_PATH};
+use super::{Client, HttpError, Node, Request, STATUS_PATH};
 
 /// How long an answer vouches for its node.
 const TRUST_TIME: Duration = Duration::from_secs(1);
@@ -15,6 +15,7 @@ pub const HEAD_START: Duration = Duration::from_millis(250);
 /// A node that has a request, and has answered nothing at all for this long, is given up.
 pub const SILENCE_MAX: Duration = Duration::from_secs(3);
 const SHUN_TIME: Duration = Duration::from_secs(10);
+const READINESS_GAP: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Liveness(Mutex<Times>);
@@ -26,6 +27,9 @@ struct Times {
     passed_over: Option<Instant>,
     /// When its proxy will take requests again.
     welcome: Option<Instant>,
+    /// By its own word, if it is watched.
+    is_unready: bool,
+    is_watched: bool,
 }
 
 impl Liveness {
@@ -91,7 +95,8 @@ impl Client {
     /// Takes the first of the nodes to show life, with a preference for the earlier ones. Even the last
     /// must, so that a write to a frozen node is "not applied" rather than unknown.
     async fn choose<'a>(&self, nodes: &mut Vec<&'a Node>, needs_ring: bool) -> Result<&'a Node, HttpError> {
-        nodes.sort_by_cached_key(|node| node.liveness.is_shunned());
+        nodes
+            .sort_by_cached_key(|node| (node.liveness.is_shunned(), node.liveness.update(|_| ()).is_unready));
         let probes = nodes.iter().enumerate().map(|(place, &node)| {
             Box::pin(async move {
                 if place > 0 {
@@ -120,6 +125,32 @@ impl Client {
         let wait = if nodes.iter().all(|node| node.liveness.is_shunned()) { HEAD_START } else { SILENCE_MAX };
         let wait = wait + HEAD_START * nodes.len().checked_sub(1)? as u32;
         timeout(wait, self.choose(nodes, needs_ring)).await.ok()?.ok()
+    }
+
+    /// For a command that spreads many requests. A node that is cut off from its ring still answers, but only at each
+    /// request's deadline. From now on such a node comes last.
+    pub async fn watch_readiness(&self) {
+        let mut first_answers = Vec::new();
+        for (turn, node) in self.nodes.iter().enumerate().filter(|_| self.nodes.len() > 1) {
+            let mut is_watched = false;
+            node.liveness.update(|times| is_watched = std::mem::replace(&mut times.is_watched, true));
+            if is_watched {
+                continue;
+            }
+            let (client, (answered, answer)) = (self.clone(), tokio::sync::oneshot::channel::<()>());
+            first_answers.extend(Some(answer).filter(|_| !node.liveness.is_shunned()));
+            tokio::spawn(async move {
+                let (node, mut answered) = (&client.nodes[turn], Some(answered));
+                loop {
+                    let reply = client.read_from(node, &Request::get("/readyz")).await;
+                    node.liveness
+                        .update(|times| times.is_unready = reply.is_err_and(|it| it.has_code("not_ready")));
+                    answered.take();
+                    sleep(READINESS_GAP).await;
+                }
+            });
+        }
+        let _ = timeout(HEAD_START, join_all(first_answers)).await;
     }
 
     /// The first of those nodes to show life, unless all are silent.

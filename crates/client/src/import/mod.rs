@@ -140,7 +140,7 @@ pub async fn apply_file(client: Client, mut job: Job, ignore_base: bool, json: b
     if let Some(file) = file.as_ref().filter(|_| job.mode == Mode::Delete && source.may_end_early) {
         ensure_whole(file, &job)?;
     }
-    if let Some((file, manifest)) = file.zip(manifest.as_ref()) {
+    if let Some((file, manifest)) = file.clone().zip(manifest.as_ref()) {
         // Whatever its name says.
         job.input.format.get_or_insert(Format::Jsonl);
         let is_in_order = job.dry_run || job.trust.ignore_manifest || job.input.key_field.is_some();
@@ -153,7 +153,13 @@ pub async fn apply_file(client: Client, mut job: Job, ignore_base: bool, json: b
     }
     let tally = Arc::clone(&source.tally);
     let changes = manifest.as_ref().filter(|manifest| wants_base && manifest.since.is_some());
-    let exit = apply(client, source, job, changes, json).await?;
+    let mut exit = apply(client, source, job, changes, json).await?;
+    if exit != Exit::Interrupted && file.is_some_and(|file| file.has_changed()) {
+        words::note(&format!(
+            "{name} was changed while it was read, so lines may be missing or mixed. Run this again."
+        ));
+        exit = Exit::Problems;
+    }
     if let Some(Manifest { missing, .. }) = manifest.as_ref().filter(|it| !it.missing.is_empty()) {
         words::note(&format!("{name} is no whole backup: it lacks {missing}."));
     }
@@ -199,6 +205,7 @@ pub async fn apply(
     }
     let (size, is_pipe, tally) = (source.size, source.is_pipe, Arc::clone(&source.tally));
     let ring = client.ring().await?;
+    client.watch_readiness().await;
     let progress = if size.is_some() { Progress::bar() } else { Progress::spinner() };
     let base = changes.and_then(|manifest| manifest.find_base(&args.file, |_| false));
     let rerun = Rerun::new(&args, base.as_deref(), &ring);

@@ -130,17 +130,29 @@ struct Saved {
     #[serde(flatten)]
     done: Done,
     at: SystemTime,
+    /// The same moment by a clock that nobody sets. Releases up to 0.5.0 did not note it.
+    uptime: Option<Duration>,
     /// For how long after that the run's writes may be begun.
     #[serde(default = "doubt_time")]
     doubt: Duration,
 }
 
 impl Saved {
+    /// The least that has passed since it was saved, though the wall clock be set ahead or the machine restarted.
+    fn age(&self) -> Duration {
+        let by_uptime = self.uptime.map(|then| uptime().checked_sub(then).unwrap_or_else(uptime));
+        self.at.elapsed().unwrap_or_default().min(by_uptime.unwrap_or(Duration::MAX))
+    }
+
     /// A run that noted no reach may have stored any line, unless it stopped with every write answered.
     fn into_done(self) -> Done {
         let is_unbounded = self.done.reach.is_none() && !self.doubt.is_zero();
         self.done.reaching(if is_unbounded { u64::MAX } else { 0 })
     }
+}
+
+fn uptime() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::Monotonic).try_into().unwrap_or_default()
 }
 
 fn doubt_time() -> Duration {
@@ -197,7 +209,7 @@ impl Resume {
             let saved = load(&found)?;
             if let Some(saved) = &saved {
                 was_interrupted = true;
-                doubt = doubt.max(saved.doubt.saturating_sub(saved.at.elapsed().unwrap_or_default()));
+                doubt = doubt.max(saved.doubt.saturating_sub(saved.age()));
             }
             match saved {
                 Some(saved) if saved.job == job => (path, start) = (found, Some(saved.into_done())),
@@ -244,7 +256,10 @@ impl Resume {
     }
 
     pub fn save(&self, done: Done, doubt: Duration) -> anyhow::Result<()> {
-        checkpoint::save(&self.path, &Saved { job: self.job.clone(), done, at: SystemTime::now(), doubt })
+        checkpoint::save(
+            &self.path,
+            &Saved { job: self.job.clone(), done, at: SystemTime::now(), uptime: Some(uptime()), doubt },
+        )
     }
 
     pub fn finish(&self) -> anyhow::Result<()> {
@@ -284,4 +299,11 @@ fn the_time_that_a_save_takes_is_not_taken_from_the_writes() {
     assert!(noted_doubt() > first);
     resume.save_nanos.store(slow.as_nanos() as u64, Relaxed);
     assert_eq!(noted_doubt(), first + slow);
+}
+
+#[test]
+fn a_clock_that_is_set_ahead_does_not_shorten_the_wait_for_a_killed_run() {
+    let (at, uptime) = (SystemTime::now() - Duration::from_secs(7200), Some(uptime()));
+    let saved = Saved { job: String::new(), done: Done::default(), at, uptime, doubt: DOUBT_TIME };
+    assert!(saved.age() < DOUBT_TIME);
 }
