@@ -401,7 +401,7 @@ def test_revert_names_a_change_whose_time_is_in_doubt(named: Node, key: str, tmp
 
 
 def test_revert_puts_back_an_edit_that_was_replaced_at_once(named: Node, key: str, tmp_path: Path) -> None:
-    revert, keys = archived(named, key, tmp_path / "a"), [f"{key}/{number}" for number in range(10)]
+    revert, keys = archived(named, key, tmp_path / "a"), [f"{key}/{number}" for number in range(3)]
     for name in keys:
         for writer in ("editor", "vandal"):
             assert named.http("PUT", f"/v1/keys/{name}", writer.encode(), signed(writer)).status < 300

@@ -137,6 +137,8 @@ impl Client {
             if is_watched {
                 continue;
             }
+            // It takes a while to find that it reaches nobody.
+            node.liveness.update(|times| times.is_unready = true);
             let (client, (answered, answer)) = (self.clone(), tokio::sync::oneshot::channel::<()>());
             first_answers.extend(Some(answer).filter(|_| !node.liveness.is_shunned()));
             tokio::spawn(async move {
