@@ -386,9 +386,12 @@ fn a_change_says_so_if_nothing_shows_which_clock_dates_it_right() -> Checked {
         assert!(ring.put(0, &key)?.is_ok());
         (0..2).for_each(|m| ring.world.crash(m));
         ring.run_for(120 * SECOND)?;
-        ring.world.set_wall_clock(seed as usize % 2, RIGHT - 120 * SECOND);
         for (starting, is_in_doubt) in [(0..2, true), (2..3, false)] {
-            starting.clone().for_each(|m| ring.world.start(m));
+            for m in starting.clone() {
+                ring.world.start(m);
+                ring.world
+                    .set_wall_clock(m, if m == seed as usize % 2 { RIGHT - 120 * SECOND } else { RIGHT });
+            }
             starting.for_each(|m| ring.introduce(m));
             ring.run_for(60 * SECOND)?;
             assert!(ring.put(0, &key)?.is_ok());
