@@ -411,6 +411,18 @@ def test_revert_puts_back_an_edit_that_was_replaced_at_once(named: Node, key: st
     assert {named.http("GET", f"/v1/keys/{name}", None, signed("admin")).body for name in keys} == {b"editor"}
 
 
+def test_no_replaced_value_reaches_an_archive_after_its_erasure(key: str, tmp_path: Path) -> None:
+    (tmp_path / "write").write_text("".join(f"{token} name={name}\n" for name, token in TOKENS.items()))
+    with dev_ring(tmp_path, 1, 1, f"--token-file={tmp_path / 'write'}") as ring:
+        (node,) = ring.nodes
+        archived(node, key, tmp_path / "a")
+        assert node.http("PUT", f"/v1/keys/{key}", b"SECRET", signed("editor")).status < 300
+        assert as_admin(node.url, "erase", key).returncode == 0
+        archived(node, key, tmp_path / "a")
+    archive = (tmp_path / "a/changes-000001.jsonl").read_text()
+    assert key in archive and "SECRET" not in archive
+
+
 def test_revert_names_a_key_that_was_erased(named: Node, key: str, tmp_path: Path) -> None:
     revert = write_in_turn(named, key, tmp_path / "a", ("editor", b"good"), ("vandal", b"spam"))
     # In two steps, as the ring's part would name the gateways of earlier tests as away.

@@ -14,10 +14,10 @@ About 70 were in no archive, though the follower kept up, so `revert` put older 
 
 It is shown under the rule of its page: the key's present record is chosen, and within one ballot that record's history has the kept state. So it is never a write that was not applied.
 
-An erasure drops what the orderer keeps. The followed node may hear of the erasure first, and poll again, so it also refuses such values of the keys that it has just erased.
+An erasure drops what the orderer keeps. The followed node may hear of the erasure first, and poll again, so it takes no such values of those keys for 20 s.
 
 **Cost.** Up to 4 MiB at an orderer, and nothing in a ring that nobody follows or whose writers have no names. The page and the reply each have one more field. Release 0.5.0 reads past both, so no switch is needed.
 
 **What is left.** The value is only in one node's memory, so it is lost if the orderer changes or the follower is away for those seconds. So is one that takes over 1 MiB together with its successor. `revert` names those keys, as before.
 
-**Tests.** `a_value_that_another_writer_soon_replaces_still_reaches_a_follower` and `test_revert_puts_back_an_edit_that_was_replaced_at_once`.
+**Tests.** `a_value_that_another_writer_soon_replaces_still_reaches_a_follower`, `test_no_replaced_value_reaches_an_archive_after_its_erasure` and `test_revert_puts_back_an_edit_that_was_replaced_at_once`.

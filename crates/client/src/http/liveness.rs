@@ -144,9 +144,11 @@ impl Client {
             tokio::spawn(async move {
                 let (node, mut answered) = (&client.nodes[turn], Some(answered));
                 loop {
-                    let reply = client.read_from(node, &Request::get("/readyz")).await;
-                    node.liveness
-                        .update(|times| times.is_unready = reply.is_err_and(|it| it.has_code("not_ready")));
+                    if node.liveness.has_answered_within(TRUST_TIME) || client.probe(node).await.is_ok() {
+                        let reply = client.read_from(node, &Request::get("/readyz")).await;
+                        let is_unready = reply.is_err_and(|it| it.has_code("not_ready"));
+                        node.liveness.update(|times| times.is_unready = is_unready);
+                    }
                     answered.take();
                     sleep(READINESS_GAP).await;
                 }

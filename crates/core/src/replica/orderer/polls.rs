@@ -272,8 +272,8 @@ impl Draft {
                     let record = for_followers(record, interest.keys_only);
                     self.room = self.room.saturating_sub(RECORD_OVERHEAD + record.len());
                     let wanted_above = above.filter(|_| !interest.keys_only);
-                    if let Some(earlier) =
-                        wanted_above.and_then(|tick| replaced.before(&record, id, self.ballot, tick))
+                    if let Some(earlier) = wanted_above
+                        .and_then(|tick| replaced.before(&record, id, (self.ballot, tick), env.cx.now))
                     {
                         self.room = self.room.saturating_sub(RECORD_OVERHEAD + earlier.len());
                         self.page.replaced.get_or_insert_default().push(earlier);

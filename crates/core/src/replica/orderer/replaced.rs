@@ -45,8 +45,15 @@ impl Replaced {
     }
 
     /// For a page that has `current`. That is shown only once it is chosen, and with it every state that led to it.
-    pub fn before(&self, current: &Record, id: Id, ballot: Ballot, above: Tick) -> Option<Record> {
-        let Kept { record, print, .. } = self.values.get(&id).filter(|it| it.ballot == ballot)?;
+    pub fn before(
+        &self,
+        current: &Record,
+        id: Id,
+        (ballot, above): (Ballot, Tick),
+        now: Time,
+    ) -> Option<Record> {
+        let Kept { record, print, .. } =
+            self.values.get(&id).filter(|it| it.ballot == ballot && now < it.until)?;
         (record.changed_at() > above && record.fits_before(current) && record.print(0) == *print)
             .then(|| record.clone())
     }

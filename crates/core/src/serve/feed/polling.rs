@@ -10,7 +10,7 @@ use super::rounding::share;
 use super::{Feed, Session};
 use crate::serve::Env;
 use crate::serve::search::Search;
-use crate::types::{Id, Interest, Neighbourhood, PAGE_LEN_MAX, Sender, Span, Time, ms, secs};
+use crate::types::{Id, Interest, Neighbourhood, PAGE_LEN_MAX, REPLACED_LIFE, Sender, Span, Time, ms, secs};
 use crate::wire::{ChangePage, Class, Poll, Polled, Read, Report, Route};
 
 /// A poll that has had no answer for so long is drawn up anew, for whoever follows by then.
@@ -128,8 +128,10 @@ impl Feed {
             return;
         }
         let (Some(trip), room) = (self.end_trip(first), self.room()) else { return };
-        let replaced =
-            BTreeMap::from_iter(page.replaced.iter().flatten().map(|it| (Id::of_key(&it.key), it)));
+        // Its orderer may hear of an erasure later than this node.
+        let (age, now) = (env.cx.now - trip.sent_at + 2 * REPLACED_LIFE, env.cx.pace.real_now());
+        let replaced = page.replaced.iter().flatten().map(|it| (Id::of_key(&it.key), it));
+        let replaced = BTreeMap::from_iter(replaced.filter(|(id, _)| !env.cx.erased.bars(*id, age, now)));
         let (covered, mut was_urged) = (Span::new(asked.first, last), false);
         for rider in &trip.riders {
             let Some(Session { follower, .. }) = self.sessions.get_mut(rider) else { continue };
