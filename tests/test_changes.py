@@ -420,7 +420,7 @@ def test_no_replaced_value_reaches_an_archive_after_its_erasure(key: str, tmp_pa
         assert as_admin(node.url, "erase", key).returncode == 0
         archived(node, key, tmp_path / "a")
     archive = (tmp_path / "a/changes-000001.jsonl").read_text()
-    assert key in archive and "SECRET" not in archive
+    assert (key in archive, "SECRET" in archive) == (True, False)
 
 
 def test_revert_names_a_key_that_was_erased(named: Node, key: str, tmp_path: Path) -> None:
