@@ -1,5 +1,7 @@
 # CI runs its tests side by side
 
+> Its one earlier release is superseded by [CI upgrades from two releases](ci-upgrades-from-two-releases.md).
+
 **Problem.** CI took 24 to 30 minutes on 32 cores. Test programs ran in turn on 18 of them, the simulator had 34 programs to link, and fault scenarios ran five at once. The aim is 15 minutes.
 
 | change | evidence |

@@ -148,6 +148,10 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.await_healed()?;
     upgrade(trial, victim, 0)?;
     ensure!(awaits_switch(trial, 0)?, "the switch was thrown unasked");
+    ensure!(
+        release_of(&old)? >= Release::SWITCH || asks_for_switch(trial, 0)?,
+        "`status` does not name the switch"
+    );
 
     trial.kill(&[away]);
     trial.await_healed()?;
@@ -301,6 +305,12 @@ fn ensure_refused(
 }
 
 fn awaits_switch(trial: &mut Trial, via: usize) -> Result<bool> {
+    let notices: Vec<Notice> = ringkeep_load::http::get_json(trial.spec(via).endpoint.http, "/v1/notices")?;
+    let has_heard = notices.iter().any(|it| it.decree() == Some(Decree::ShutOutBefore(Release::CURRENT)));
+    Ok(!has_heard || asks_for_switch(trial, via)?)
+}
+
+fn asks_for_switch(trial: &mut Trial, via: usize) -> Result<bool> {
     let output = trial.command(via, &["status"])?;
     ensure!(output.status.success(), "{output:?}");
     Ok(String::from_utf8_lossy(&output.stdout).contains("require-version"))
