@@ -15,6 +15,7 @@ mod revoke;
 mod ring;
 mod set_aside;
 mod signer;
+mod vouching;
 
 use std::io::{self, Write};
 use std::path::Path;

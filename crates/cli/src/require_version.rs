@@ -11,6 +11,7 @@ use ringkeep_net::{Decree, Notice};
 use crate::authority::declare_growth;
 use crate::process::say;
 use crate::signer::{Signer, SignerArgs};
+use crate::vouching::vouch_for_recoveries;
 
 const POLL: Duration = Duration::from_secs(1);
 const NAMED_MAX: usize = 10;
@@ -117,6 +118,9 @@ impl Barrier<'_> {
             self.until_clear(|switch| switch.nodes_seating_older).await.context("nobody is shut out yet")?;
         }
         self.drops_gateways = true;
+        if self.release >= Release::SWITCH_0_5_1 {
+            vouch_for_recoveries(self.signer).await?;
+        }
         self.signer.decree(Decree::ShutOutBefore(self.release)).await?;
         let everywhere = self.until_clear(|switch| switch.nodes_serving_older).await;
         everywhere.context("the order to shut older nodes out is in force, and spreading")?;

@@ -13,6 +13,7 @@ use ringkeep_net::{AuthorityId, Decree, InvitationId, Notice};
 use crate::process::say;
 use crate::revoke::invitation_id;
 use crate::signer::{Signer, SignerArgs};
+use crate::vouching::vouch_for_recoveries;
 
 /// A notice takes longer to reach every node of a large ring.
 const SPREAD_WAIT: Duration = Duration::from_secs(120);
@@ -147,5 +148,5 @@ pub async fn run(Args { id, keep, now, signer }: Args) -> anyhow::Result<()> {
             "One that you never wrote is the founder's own, which `init` made. /v1/invitations lists each one's nodes."
         );
     }
-    Ok(())
+    vouch_for_recoveries(&signer).await
 }

@@ -50,6 +50,16 @@ pub struct Check {
     /// The nodes whose disk or memory has changed records. The ring replaces those, so they leave `ok` as it is.
     #[serde(default)]
     pub altered: Vec<Altered>,
+    /// Each span's latest recovery.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recoveries: Vec<PastRecovery>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PastRecovery {
+    pub first: RingId,
+    pub last: RingId,
+    pub epoch: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

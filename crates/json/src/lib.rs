@@ -43,8 +43,8 @@ pub use changes::{
     FeedPlace, IdSpan, cursor_text, parse_cursor, time_text,
 };
 pub use check::{
-    Altered, Bounds, Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, RecoveryRisk,
-    Survivor,
+    Altered, Bounds, Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, PastRecovery,
+    RecoveryRisk, Survivor,
 };
 pub use erasing::{Erase, Erased, Holder};
 pub use records::{

@@ -19,6 +19,7 @@ pub mod horizon;
 pub mod lateness;
 pub mod liars;
 pub mod logbook;
+pub mod lore;
 mod member;
 mod orderer;
 pub mod pauses;

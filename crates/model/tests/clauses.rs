@@ -175,6 +175,20 @@ fn word_of_a_recovery_fails_without_any_one_clause() {
 }
 
 #[test]
+fn one_disk_starts_word_of_a_recovery_without_any_one_clause() {
+    for clause in [
+        "a-disk-starts-no-word",
+        "a-mandate-is-checked",
+        "unproven-word-guards-its-own-clients",
+        "unsigned-word-can-be-outranked",
+        "word-needs-a-mandate",
+    ] {
+        let fault = ringkeep_model::lore::explore(move || remove_clause(Some(clause))).fault;
+        assert!(fault.is_some(), "safe without {clause}");
+    }
+}
+
+#[test]
 fn a_reverted_node_uses_a_number_twice_unless_they_leap() {
     let finding =
         ringkeep_model::serials::explore(|| remove_clause(Some("a-request-makes-the-serials-leap")));

@@ -23,3 +23,10 @@ fn old_members_answer_through_no_node_that_has_heard_of_a_recovery() {
     println!("tidings: {} states", finding.states);
     assert_eq!((finding.fault, finding.is_complete), (None, true));
 }
+
+#[test]
+fn one_disk_starts_no_word_of_a_recovery_and_a_restart_loses_none() {
+    let finding = ringkeep_model::lore::explore(|| ());
+    println!("lore: {} states", finding.states);
+    assert_eq!((finding.fault, finding.is_complete), (None, true));
+}

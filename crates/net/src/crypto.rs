@@ -43,6 +43,7 @@ pub enum Purpose {
     Envelope = 13,
     Opinion = 14,
     Endorsement = 15,
+    Mandate = 16,
 }
 
 impl Purpose {

@@ -8,8 +8,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, CannotLeave, Contact, Doubts, Failure, Id, Line, Peer, RecoveryOrder, Request, Response, Span,
-    codec, is_reserved,
+    Answer, CannotLeave, Contact, Doubts, Failure, Id, Line, Peer, RecoveryOrder, Release, Request, Response,
+    Span, codec, is_reserved,
 };
 use ringkeep_net::{Acquaintance, Decree, Ledger, Notice, Subject, Unauthorized};
 use tokio::sync::mpsc::error::TrySendError;
@@ -359,6 +359,9 @@ impl Handle {
             .ok_or_else(|| refusal("it names no copies; upgrade the `ringkeep` that made it"))?;
         if (order.span, order.is_intact) != (span, is_intact) {
             return Err(refusal("it is for another range, or another kind of recovery"));
+        }
+        if order.mandate.is_none() && self.report().oldest_fellow >= Some(Release::SWITCH_0_5_1) {
+            return Err(refusal("other nodes could not check it; upgrade the `ringkeep` that made it"));
         }
         match self.call(Request::Recover(Box::new(order))).await? {
             Response::Ordered { is_taken: true } => Ok(None),

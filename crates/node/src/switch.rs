@@ -16,7 +16,10 @@ const AWAITING_0_5_0: &[&str] = &[
 ];
 
 /// The same for 0.5.0.
-const AWAITING_0_5_1: &[&str] = &["a node that has missed an `erase` carries it out when it is back"];
+const AWAITING_0_5_1: &[&str] = &[
+    "a node that has missed an `erase` carries it out when it is back",
+    "no node begins a recovery, or ends a range on word of one, without the authority's signature",
+];
 
 impl Report {
     /// Whether the ring still talks to releases before that one. False until the node knows its ring.

@@ -216,6 +216,13 @@ impl World {
         (self.machines[m].was_altered, self.machines[m].has_edited_slots) = (true, true);
     }
 
+    /// Rewrites a row of [`Table::Meta`]. One that is missing is empty.
+    pub fn alter_meta(&mut self, m: usize, id: u8, edit: impl FnOnce(&[u8]) -> Vec<u8>) {
+        let (row, disk) = (Row { table: Table::Meta, id: Id(id.into()) }, &self.machines[m].disk);
+        let new = edit(&disk.synced(row).unwrap_or_default());
+        self.machines[m].disk.apply(&[(row, Some(new.into()))].into_iter().collect());
+    }
+
     /// Changes every record that a running node has cached. Returns how many.
     pub fn alter_memory(&mut self, m: usize, alteration: Alteration) -> usize {
         trace!(self, "{:?} MEMORY ALTERED: {alteration:?}", self.machines[m].id());

@@ -20,7 +20,7 @@ mod line;
 pub mod luck;
 mod machine;
 mod network;
-mod operator;
+pub mod operator;
 mod plan;
 mod plight;
 mod queue;

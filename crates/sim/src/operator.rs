@@ -3,13 +3,32 @@
 use std::time::Duration;
 
 use ringkeep_core::census::{Census, Service};
-use ringkeep_core::{Doubtful, Doubts, RecoveryOrder, RecoveryPlan, Request, Response, Risk, Span, Status};
+use ringkeep_core::{
+    Authorities, Doubtful, Doubts, Id, Mandate, RecoveryOrder, RecoveryPlan, Request, Response, Risk, Span,
+    Status,
+};
 
 use crate::{Checked, Machine, Micros, Plight, Ring, SECOND};
 
 const PATIENCE: Micros = 45 * SECOND;
 /// The operator's clock at the start of a story, in 2027.
 const STORY_BEGINS: Duration = Duration::from_secs(1_800_000_000);
+
+/// Stands in for Ed25519, and is as good against a forger who doesn't try.
+fn signature(key: &[u8; 32], text: &[u8]) -> [u8; 64] {
+    let mut signature = [0; 64];
+    signature[..16].copy_from_slice(&Id::of_key(&[key, text].concat()).0.to_be_bytes());
+    signature
+}
+
+pub fn signer(authority: u8) -> impl Fn(&[u8]) -> [u8; 64] {
+    move |text| signature(&[authority; 32], text)
+}
+
+pub(crate) fn authorities(authority: u8) -> Authorities {
+    let check = |key: &_, text: &_, signed: &_| signature(key, text) == *signed;
+    Authorities { keys: vec![[authority; 32]], check, vouched: Vec::new() }
+}
 
 /// The parts of some spans that a census finds lost.
 fn plans(census: &Census, spans: &[Span]) -> Vec<(Span, RecoveryPlan)> {
@@ -63,9 +82,33 @@ impl Ring {
         STORY_BEGINS + Duration::from_micros(self.world.now)
     }
 
+    fn sign(&self, order: RecoveryOrder) -> Box<RecoveryOrder> {
+        let key = self.world.authorities.keys[0][0];
+        Box::new(if self.world.settings.signs_mandates { order.signed(signer(key)) } else { order })
+    }
+
+    /// Retires the authority's key, and puts another in its place. Every node hears of it at once.
+    pub fn replace_authority(&mut self) {
+        self.world.set_authorities(authorities(self.world.authorities.keys[0][0] + 1));
+    }
+
+    /// As `require-version 0.5.1` and `authority retire` do, but only the entry node is given the notice. Returns for how
+    /// many spans.
+    pub fn vouch_for_recoveries(&mut self, entry: usize) -> Checked<usize> {
+        let (words, mut authorities) =
+            (Census::take(&self.walk(entry)?).recoveries(), self.world.authorities.clone());
+        let vouch =
+            |(span, epoch): &(Span, u64)| Mandate::for_past(*span, *epoch, signer(authorities.keys[0][0]));
+        let mandates = words.iter().map(vouch).collect();
+        authorities.vouched.push(mandates);
+        let process = self.world.machines[entry].process.as_mut();
+        process.into_iter().for_each(|it| it.node.set_authorities(authorities.clone()));
+        Ok(words.len())
+    }
+
     /// Returns how many were taken.
     pub fn give_orders(&mut self, entry: usize, orders: &[RecoveryOrder]) -> Checked<usize> {
-        let requests = orders.iter().map(|order| Request::Recover(Box::new(order.clone()))).collect();
+        let requests = orders.iter().map(|order| Request::Recover(self.sign(order.clone()))).collect();
         let is_taken = |response: &Response| *response == Response::Ordered { is_taken: true };
         Ok(self.try_all(entry, requests)?.into_iter().filter(is_taken).count())
     }
@@ -74,7 +117,7 @@ impl Ring {
     pub fn doubts_about(&mut self, entry: usize, order: &RecoveryOrder) -> Checked<Doubts> {
         let mut keys = Vec::new();
         loop {
-            let order = Box::new(RecoveryOrder { names_had: keys.len() as u32, ..order.clone() });
+            let order = self.sign(RecoveryOrder { names_had: keys.len() as u32, ..order.clone() });
             match self.try_all(entry, vec![Request::Recover(order)])?.pop() {
                 Some(Response::Doubts(page)) if page.keys.is_empty() => return Ok(Doubts { keys, ..page }),
                 Some(Response::Doubts(page)) => keys.extend(page.keys),

@@ -12,6 +12,7 @@ mod dead_orderers;
 mod deadlines;
 mod edits;
 mod erasing;
+mod false_word;
 mod few_copies;
 mod hosts;
 mod hot_keys;

@@ -90,6 +90,13 @@ pub(super) fn judge(walk: &Walk) -> Check {
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),
         invitations: count_invitations(walk),
         worst_losses: worst_losses(&ring, &census),
+        recoveries: (census.recoveries().into_iter())
+            .map(|(span, epoch)| json::PastRecovery {
+                first: RingId(span.first),
+                last: RingId(span.last),
+                epoch,
+            })
+            .collect(),
         altered: list_altered(walk),
         ..Check::default()
     };

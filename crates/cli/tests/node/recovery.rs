@@ -1,8 +1,8 @@
 use std::time::Duration;
 
-use ringkeep_core::{Boot, RecoveryPlan, Span, codec};
+use ringkeep_core::{Boot, Mandate, RecoveryPlan, Span, codec};
 use ringkeep_json::{Blob, Check, Recover, RecoveryRisk, RingId};
-use ringkeep_net::Authority;
+use ringkeep_net::{Authority, Identity, Ledger};
 use rustix::process::Signal;
 
 use crate::harness::{Place, Process, signal};
@@ -148,6 +148,23 @@ fn a_revocation_names_the_records_that_its_node_has_set_aside() {
     let said = place.ok(&format!("revoke node {id} --data node0 --wait 60s {at}"));
     assert!(said.contains("ringkeep set-aside"), "{said}");
     assert!(missed.wait().success() && place.read("node1.log").contains("keep the data folder"));
+}
+
+#[test]
+fn the_key_that_retires_another_vouches_for_its_recoveries() {
+    let Recovered { place, .. } = &Recovered::new(false);
+    let (at, old) = (place.at(0), Authority::load(&place.path("node0").join(Authority::FILE)).unwrap());
+    place.settle([0, 3, 4]);
+    place.ok(&format!("authority add --data node0 --out second {at}"));
+    place.ok(&format!("authority retire {} --now --data second {at}", old.id()));
+    let mut ledger = Ledger::new(old.ring());
+    let identity = Identity::load(&place.path("node0").join(Identity::FILE)).unwrap();
+    identity.notices().iter().for_each(|notice| assert_eq!(ledger.insert(notice.clone()), Ok(true)));
+    let authorities = ledger.for_core();
+    let vouched = authorities.vouched.concat();
+    assert!(vouched.iter().all(|mandate| authorities.have_signed(mandate)));
+    assert_eq!(Span::ALL.without_all(vouched.iter().map(|mandate| mandate.span)), []);
+    assert!(!authorities.have_signed(&Mandate::for_past(Span::ALL, 1 << 40, |text| old.sign_mandate(text))));
 }
 
 #[test]
@@ -341,8 +358,9 @@ fn an_order_whose_kind_was_changed_on_the_way_is_refused() {
     order.is_intact = true;
     let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
     let boot = Boot(u64::from_str_radix(&place.status(0).unwrap().boot, 16).unwrap());
-    for (intact, status) in [(false, 403), (true, 202)] {
-        let order = Blob(authority.sign_order(boot, &codec::encode(&order)).into());
+    let signed = order.clone().signed(|text| authority.sign_mandate(text));
+    for (order, intact, status) in [(&signed, false, 403), (&order, true, 403), (&signed, true, 202)] {
+        let order = Blob(authority.sign_order(boot, &codec::encode(order)).into());
         let body = Recover { first: lost.end, last: lost.end, intact, order };
         assert_eq!(place.send(0, "POST /v1/recover", &serde_json::to_string(&body).unwrap()), status);
     }

@@ -332,6 +332,7 @@ async fn give(
     let give = async |mut order: RecoveryOrder| {
         let (first, last, mut keys) = (RingId(order.span.first), RingId(order.span.last), Vec::new());
         loop {
+            order = order.signed(|text| authority.sign_mandate(text));
             let signed = Blob(authority.sign_order(Boot(boot), &codec::encode(&order)).into());
             let body = Recover { first, last, intact: order.is_intact, order: signed };
             let reply = client.send(&Request::post("/v1/recover", &body)).await;

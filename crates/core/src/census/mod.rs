@@ -4,6 +4,7 @@
 //! a witness has the records.
 
 mod plan;
+mod recoveries;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -93,8 +94,7 @@ impl<'a> Census<'a> {
         for stretch in &mut stretches {
             stretch.is_recovering |= stretch.spans().iter().any(|span| recovering.overlaps(&span.range()));
         }
-        let stocks = nodes.values().map(|status| status.stock.epoch_max);
-        let epoch_max = stocks.chain(stretches.iter().map(|stretch| stretch.epoch)).max().unwrap_or(0);
+        let epoch_max = recoveries::epoch_max(&nodes);
         Census { clocks: plan::middle_clocks(&nodes), nodes, epoch_max, stretches }
     }
 

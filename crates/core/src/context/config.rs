@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crate::types::{
-    Lineage, Peer, PeerInfo, RelayTerms, Release, RosterInfo, SharedRing, TrailTuning, Tuning, kept,
+    Authorities, Lineage, Peer, PeerInfo, RelayTerms, Release, RosterInfo, Secret, SharedRing, TrailTuning,
+    Tuning, kept,
 };
 
 pub const REPLICAS_DEFAULT: u8 = 7;
@@ -37,6 +38,9 @@ pub struct Config {
     pub requires_0_5: bool,
     /// The same for the releases before 0.5.1. It implies `requires_0_5`.
     pub requires_0_5_1: bool,
+    pub authorities: Authorities,
+    /// Only this node knows it, and every run of it has the same, whatever becomes of its store.
+    pub secret: Secret,
     /// Whether the ring's authority has signed that no range has under three seats, or ever will.
     pub has_grown: bool,
     /// Nodes of earlier releases get no seat, even before they have heard that they are to take none.
@@ -99,6 +103,8 @@ impl Config {
             read_only: false,
             requires_0_5: false,
             requires_0_5_1: false,
+            authorities: Authorities::default(),
+            secret: Secret::default(),
             has_grown: false,
             release_min: None,
             relay_terms: RelayTerms::default(),

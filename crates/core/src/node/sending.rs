@@ -49,7 +49,7 @@ impl Node {
         self.cx.budget.set_has_lanes(self.has_lanes());
         self.cx.budget.spend(&mut self.cx.outbox, crosses_uplink);
         self.replica.add_postmarks(&mut self.cx);
-        self.replica.add_tidings(&mut self.cx);
+        self.replica.add_tidings(&mut self.cx, &self.ring);
         // A node that hears nothing is cut off. Its lost pings would pass for a slow line, long after the cut has ended.
         let is_due = crosses_uplink && self.cx.budget.wants_ping();
         let ping = if is_due && std::mem::take(&mut self.cx.links.has_heard) { self.ping() } else { None };

@@ -31,7 +31,7 @@ pub(super) fn unheeding_recovery(env: &Env, id: Id) -> Option<u64> {
         Some((_, Slot::Fence(fence))) => (Vec::new(), *fence),
         None => (Vec::new(), 0),
     };
-    let known = env.herald.known.within(Span::point(id)).chain(held);
+    let known = env.herald.lore.known.within(Span::point(id)).chain(held);
     env.disk
         .spares
         .unheeding(id, known)

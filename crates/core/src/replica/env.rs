@@ -60,7 +60,7 @@ impl Holdings {
             dropped: DroppedNotes::load(cx, &mut disk),
             old_runs: OldRuns::load(&mut disk),
             logbooks: Logbooks::open(&disk),
-            herald: Herald::load(&mut disk),
+            herald: Herald::load(&mut disk, &cx.config),
             disk,
             archive,
             announced: Routes::default(),

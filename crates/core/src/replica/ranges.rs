@@ -125,7 +125,7 @@ pub(crate) fn take_stock(env: &Env, recovery: &Recovery, cached: Vec<Span>) -> S
         clock: env.cx.pace.real_now().as_micros(),
         epoch_max: pledges
             .map(|draft| draft.motion.roster.epoch)
-            .chain(env.herald.known.within(Span::ALL).map(|(_, epoch)| epoch))
+            .chain([env.herald.lore.epoch_max()])
             .fold(env.disk.slots.epoch_max(Span::ALL), u64::max),
         recovering: env.disk.drafts.all.iter().filter(|it| is_under_way(env, it)).map(|it| it.span).collect(),
         ordered: recovery.ordered(),

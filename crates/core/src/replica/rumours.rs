@@ -13,7 +13,7 @@ use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::{Holding, Slot};
 use crate::types::{Id, Roster, Sender, Span, Time, Vote, kept, majority, ms};
-use crate::wire::{Message, Refusal, ToElection, ToMember, ToOrderer, ToTransfer, Unproven};
+use crate::wire::{Message, ToElection, ToMember, Unproven};
 
 /// Of each kind. Those that are forgotten are said again.
 const WORDS_MAX: usize = 256;
@@ -42,25 +42,6 @@ pub(crate) struct Rumours {
     denials: VecDeque<Denial>,
 }
 
-/// The other messages that name a roster come from an orderer that has had a quorum under it.
-pub(super) fn told_by(message: &Message) -> Option<(Span, &Roster)> {
-    match message {
-        Message::Member(ToMember::Installed { span, roster })
-        | Message::Orderer(ToOrderer::Refused { span, reason: Refusal::Superseded(roster), .. }) => {
-            Some((*span, roster))
-        }
-        Message::Member(ToMember::Prepare { order, roster })
-        | Message::Election(ToElection::Probe { order, roster, .. }) => Some((order.span, roster)),
-        Message::Election(ToElection::Announce { route, .. }) => Some((route.span, &route.roster)),
-        // That quorum may be the sender alone.
-        Message::Member(ToMember::Retire { span, roster }) if is_small(roster) => Some((*span, roster)),
-        Message::Transfer(ToTransfer::Fill(fill)) if is_small(&fill.route.roster) => {
-            Some((fill.route.span, &fill.route.roster))
-        }
-        _ => None,
-    }
-}
-
 /// The parts of a span where the roster would change nothing, or where this node helped to choose it.
 fn known_parts(env: &Env, span: Span, roster: &Roster) -> RangeInclusiveSet<Id> {
     let is_known = |slot: &Slot| match slot {
@@ -84,7 +65,7 @@ fn denies(env: &Env, held: &Holding, told: &Roster) -> bool {
 }
 
 /// Such a roster is a lone node's as it grows, or an earlier release's. It may have no second seat to ask.
-fn is_small(roster: &Roster) -> bool {
+pub(super) fn is_small(roster: &Roster) -> bool {
     roster.size() < REPLICAS_MIN
 }
 

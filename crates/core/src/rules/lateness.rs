@@ -56,6 +56,13 @@ impl Date {
     }
 }
 
+impl Rank {
+    /// No wall clock reaches a higher one. Near the top, later breaks would have no ranks of their own.
+    pub fn leaves_room(&self) -> bool {
+        self.0 <= 1 << 62 || !kept("a-saved-rank-leaves-room")
+    }
+}
+
 impl Outset {
     fn follows(&self, rank: Rank) -> bool {
         rank <= self.floor || self.breaks.contains(&rank) || !kept("a-write-names-the-breaks-before-it")

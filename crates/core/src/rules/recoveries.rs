@@ -14,8 +14,7 @@ impl Recoveries {
     /// Returns whether any of it is news.
     pub fn note(&mut self, span: Span, epoch: u64) -> bool {
         let later = self.within(span).filter(|(_, known)| *known >= epoch && kept("a-later-recovery-stands"));
-        let cut = |rest: Vec<Span>, (part, _)| rest.into_iter().flat_map(|it| it.without(part)).collect();
-        let news = later.fold(vec![span], cut);
+        let news = span.without_all(later.map(|(part, _)| part));
         self.0.extend(news.iter().map(|part| (part.range(), epoch)));
         !news.is_empty()
     }

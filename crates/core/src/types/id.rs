@@ -130,6 +130,11 @@ impl Span {
         before.into_iter().chain(after)
     }
 
+    pub fn without_all(self, holes: impl IntoIterator<Item = Span>) -> Vec<Span> {
+        let cut = |rest: Vec<Span>, hole| rest.into_iter().flat_map(|it| it.without(hole)).collect();
+        holes.into_iter().fold(vec![self], cut)
+    }
+
     pub fn middle(self) -> Id {
         Id(self.first.0.midpoint(self.last.0))
     }

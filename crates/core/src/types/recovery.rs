@@ -6,7 +6,7 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
 use crate::types::codec::is_zero;
-use crate::types::{Boot, Contact, Id, PeerInfo, Progress, Span, Tick, kept};
+use crate::types::{Boot, Contact, Id, Mandate, PeerInfo, Progress, Span, Tick, kept};
 
 /// Far more epochs than the missing members can go through by themselves.
 pub(crate) const RECOVERY_LEAP: u64 = 1 << 32;
@@ -14,6 +14,8 @@ pub(crate) const RECOVERY_LEAP: u64 = 1 << 32;
 const LEAPS_BEGAN: u64 = 1_767_225_600;
 /// A clock that is wrong by decades must leave room for later epochs.
 const LEAPS_MAX: u64 = 1 << 30;
+/// No clock dates a recovery later. One node's word counts up to here, which leaves room to outrank it.
+pub const UNSIGNED_EPOCH_MAX: u64 = LEAPS_MAX * RECOVERY_LEAP;
 const CLOCK_GAP_MAX: Duration = Duration::from_secs(60);
 
 /// When a recovery was ordered, by its operator's clock, or later.
@@ -92,6 +94,9 @@ pub struct RecoveryOrder {
     /// How many of their names that answer is to skip.
     #[cbor(n(5), default, skip_if = "is_zero")]
     pub names_had: u32,
+    /// See [`RecoveryOrder::signed`]. Release 0.5.0 neither makes nor passes on any.
+    #[n(6)]
+    pub mandate: Option<Mandate>,
 }
 
 /// What to do with a key that may have been deleted, as one that only a cache has or that a damaged disk lacks.
@@ -214,6 +219,7 @@ impl RecoveryPlan {
             epoch_min: by_clock.max(self.epoch_max.saturating_add(RECOVERY_LEAP)),
             doubtful: None,
             names_had: 0,
+            mandate: None,
         })
     }
 }

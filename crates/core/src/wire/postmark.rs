@@ -20,6 +20,8 @@ pub struct Postmark {
     #[n(2)] pub vote_number: Option<u64>,
     /// How long before `time` its timeline was named, for as long as that fits: about 70 minutes.
     #[n(3)] age: Option<u16>,
+    /// The part of a [`ProgressSum`](crate::ProgressSum) that covers `batches`.
+    #[n(4)] pub batches_sum: Option<u32>,
 }
 
 /// A member asks an orderer whose postmark was late whether it has lost time. One that has lost any never answers.
@@ -63,6 +65,7 @@ impl Postmark {
             batches: batches.filter(|_| kept("a-vote-tells-its-progress")),
             vote_number: None,
             age: None,
+            batches_sum: None,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Id, Progress};
+use crate::types::{Id, Progress, ProgressSum};
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
@@ -42,6 +42,8 @@ pub struct Reading {
     #[n(0)] pub progress: Progress,
     /// Since the run began, by its own clock.
     #[n(1)] pub seconds: u32,
+    /// Release 0.5.0 neither makes nor keeps any.
+    #[n(2)] pub sum: Option<ProgressSum>,
 }
 
 /// How far one run of the receiver must have come by now. `run` is the low half of its boot.

@@ -8,7 +8,7 @@ use crate::rules::Slot;
 use crate::rules::recovery::doubts::Blindness;
 use crate::rules::recovery::shortfall::Shortfall;
 use crate::rules::recovery::{Motion, Trace};
-use crate::types::{Boot, Id, Peer, Record, Span, Stamp, Summary};
+use crate::types::{Boot, Id, Peer, Record, RecoveryOrder, Span, Stamp, Summary};
 use crate::wire::Unproven;
 
 /// `nonce` names one attempt, and is that of the roster which it draws up.
@@ -49,6 +49,8 @@ pub struct Hold {
     #[n(3)] pub unproven: Unproven,
     /// The room that it should have, if another node could take its seat.
     #[n(4)] pub needed_len: u64,
+    /// The operator's, if it has a mandate.
+    #[n(5)] pub order: Option<RecoveryOrder>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use minicbor::{Decode, Encode};
 
-use super::{Command, Message, ToElection, ToEntry, ToMember, ToOrderer, ToParcels};
-use crate::types::{Id, Span};
+use super::{Command, Letter, Message, ToElection, ToEntry, ToMember, ToOrderer, ToParcels};
+use crate::types::{Id, Mandate, Span};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
@@ -14,10 +14,13 @@ pub enum Tidings {
     #[n(0)] Digest(#[n(0)] u32),
     /// The sender's digest for each 256th of the ring where it knows of any. It asks for those that differ.
     #[n(1)] Sectors(#[n(0)] BTreeMap<u8, u32>),
-    /// Spans, and the epochs at which they were recovered.
-    #[n(2)] News(#[n(0)] Vec<(Span, u64)>),
+    /// Spans, the epochs at which they were recovered, and the proof. Once the ring requires 0.5.1, only that counts.
+    #[n(2)] News(#[n(0)] Vec<(Span, u64)>, #[cbor(n(1), default, skip_if = "Vec::is_empty")] Vec<Mandate>),
     /// The same, for the spans that the rest of its packet is about. It is in each of that packet's datagrams.
-    #[n(3)] Preface(#[n(0)] Vec<(Span, u64)>),
+    #[n(3)] Preface(#[n(0)] Vec<(Span, u64)>, #[cbor(n(1), default, skip_if = "Vec::is_empty")] Vec<Mandate>),
+    /// Word that the sender can't prove. No roster that it would end may answer the requests in the rest of its packet,
+    /// and it has no other effect.
+    #[n(4)] Caveat(#[n(0)] Vec<(Span, u64)>),
 }
 
 impl Message {
@@ -48,17 +51,28 @@ impl Message {
         }
     }
 
+    /// The same, but only for the sender's own clients. An orderer speaks for everyone's.
+    pub(crate) fn requests_about(&self) -> Vec<Span> {
+        match self {
+            Message::Member(ToMember::Accept(_) | ToMember::Accepts(_)) | Message::Election(_) => Vec::new(),
+            Message::Parcel(ToParcels::Cover { letter, .. }) if matches!(**letter, Letter::Accept(_)) => {
+                Vec::new()
+            }
+            _ => self.asks_about(),
+        }
+    }
+
     /// Whether it must reach the receiver ahead of the rest of its packet.
     pub fn is_head(&self) -> bool {
-        matches!(self, Message::Postmark(_) | Message::Tidings(Tidings::Preface(_)))
+        matches!(self, Message::Postmark(_) | Message::Tidings(Tidings::Preface(..) | Tidings::Caveat(_)))
     }
 }
 
 #[test]
 fn every_datagram_with_a_request_has_the_preface_however_long_the_request() {
     use super::{Packet, Postmark};
-    let heads =
-        [Message::Postmark(Postmark::new(None, None)), Tidings::Preface(vec![(Span::ALL, 1 << 40)]).into()];
+    let preface = Tidings::Preface(vec![(Span::ALL, 1 << 40)], Vec::new());
+    let heads = [Message::Postmark(Postmark::new(None, None)), preface.into()];
     let requests = (0..12).map(|len| ToOrderer::GetMany { batch: 1, ids: vec![Span::ALL.last; len] }.into());
     let packet = Packet { lineage: None, messages: heads.iter().cloned().chain(requests).collect() };
     let datagrams = Vec::from_iter(packet.encode(120).iter().map(|it| Packet::decode(it).unwrap().messages));

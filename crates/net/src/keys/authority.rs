@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ringkeep_core::{Boot, Id};
+use ringkeep_core::{Boot, Id, Mandate, Span};
 use serde::{Deserialize, Serialize};
 
 use super::{AuthorityId, Decree, Invitation, InvitationId, KeyFileError, Notice, RingId, Terms, file};
@@ -68,6 +68,18 @@ impl Authority {
         let body = [&random::<16>()[..], order].concat();
         let signature = self.secret.sign(Purpose::Order, &[&self.ring.0, &boot.0.to_be_bytes(), &body]);
         [&signature[..], &body].concat()
+    }
+
+    /// Signs the text of a [`Mandate`], which any node can check at any time.
+    pub fn sign_mandate(&self, text: &[u8]) -> [u8; 64] {
+        self.secret.sign(Purpose::Mandate, &[text])
+    }
+
+    /// Each span has been recovered at that epoch.
+    pub fn sign_past_recoveries(&self, words: &[(Span, u64)]) -> Notice {
+        let vouch =
+            |(span, epoch): &(Span, u64)| Mandate::for_past(*span, *epoch, |it| self.sign_mandate(it));
+        Notice::of_mandates(self, words.iter().map(vouch).collect())
     }
 
     /// For [`Transport::publish`](crate::Transport::publish) on any node. A retirement belongs in

@@ -3,13 +3,15 @@
 //! A notice counts if an earlier one named its signer. Retiring a key also drops whatever it signed
 //! that the retirement doesn't list, so nodes agree whichever of the two they heard first.
 
-use ringkeep_core::{Id, REPLICAS_MAX, Release};
+use std::sync::Arc;
+
+use ringkeep_core::{Authorities, Id, Mandate, REPLICAS_MAX, Release};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::notice::NoticeId;
 use super::{AuthorityId, Decree, InvitationId, Notice, RingId, Subject, Unauthorized};
-use crate::crypto::prefix;
+use crate::crypto::{Purpose, is_signed, prefix};
 
 const NOTICES_MAX: usize = 16_384;
 const ALL_STORE_SINCE: Release = Release(4 << 8);
@@ -34,6 +36,8 @@ pub struct Ledger {
     kept_invitations: FxHashMap<AuthorityId, FxHashSet<InvitationId>>,
     /// The nodes that stay, for each invitation whose roll is closed.
     rolls: FxHashMap<InvitationId, FxHashSet<Id>>,
+    /// Those of [`Decree::PastRecoveries`], by their signers.
+    mandates: Vec<(AuthorityId, Arc<[Mandate]>)>,
     has_shut_out: bool,
     replicas: u8,
     release_min: Option<Release>,
@@ -53,6 +57,7 @@ impl Ledger {
             retired: FxHashMap::default(),
             kept_invitations: FxHashMap::default(),
             rolls: FxHashMap::default(),
+            mandates: Vec::new(),
             has_shut_out: false,
             replicas: 0,
             release_min: None,
@@ -105,6 +110,7 @@ impl Ledger {
             Some(Decree::CloseRoll(invitation)) => {
                 self.rolls.entry(invitation).or_default().extend(notice.roll())
             }
+            Some(Decree::PastRecoveries) => self.mandates.push((notice.signer(), notice.mandates().into())),
             Some(Decree::RaiseReplicas(count)) => self.replicas = self.replicas.max(count.min(REPLICAS_MAX)),
             Some(Decree::RequireRelease(release)) => self.release_min = self.release_min.max(Some(release)),
             Some(Decree::ShutOutBefore(release)) => {
@@ -185,6 +191,15 @@ impl Ledger {
 
     pub fn current_authorities(&self) -> impl Iterator<Item = &AuthorityId> {
         self.authorities.iter().filter(|key| !self.retired.contains_key(key))
+    }
+
+    pub fn for_core(&self) -> Authorities {
+        let current = self.mandates.iter().filter(|(signer, _)| !self.retired.contains_key(signer));
+        Authorities {
+            vouched: current.map(|(_, mandates)| mandates.clone()).collect(),
+            keys: self.current_authorities().map(|key| key.0).collect(),
+            check: |key, text, signature| is_signed(key, Purpose::Mandate, &[text], signature),
+        }
     }
 
     /// Whether the retirement of its signer left the invitation out. A thief of that key may have made it.

@@ -2,7 +2,7 @@
 
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
-use ringkeep_core::{Id, Release, codec};
+use ringkeep_core::{Id, Mandate, Release, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Authority, AuthorityId, InvitationId, RingId};
@@ -54,6 +54,9 @@ pub enum Decree {
     /// No range has under three seats, so a disk that says otherwise is old or edited.
     #[n(10)]
     Grown,
+    /// The notice has mandates for recoveries that have taken effect.
+    #[n(20)]
+    PastRecoveries,
 }
 
 impl Decree {
@@ -95,6 +98,8 @@ struct Body {
     kept_invitations: Option<Vec<InvitationId>>,
     #[n(3)]
     roll: Option<Vec<Id>>,
+    #[n(4)]
+    mandates: Option<Vec<Mandate>>,
 }
 
 /// A signed decree, which spreads from node to node. One from a later version is passed on unread.
@@ -119,12 +124,23 @@ impl Notice {
     ) -> Notice {
         let kept = known.iter().filter(|notice| decree == Decree::RetireAuthority(notice.signer));
         let kept = kept.map(|notice| notice.id().into()).collect();
-        Notice::sign(authority, &Body { decree, kept, kept_invitations, roll: None })
+        Notice::sign(authority, &Body { decree, kept, kept_invitations, roll: None, mandates: None })
     }
 
     pub(super) fn of_roll(authority: &Authority, invitation: InvitationId, nodes: Vec<Id>) -> Notice {
         let decree = Decree::CloseRoll(invitation);
-        Notice::sign(authority, &Body { decree, kept: Vec::new(), kept_invitations: None, roll: Some(nodes) })
+        Notice::sign(
+            authority,
+            &Body { decree, kept: Vec::new(), kept_invitations: None, roll: Some(nodes), mandates: None },
+        )
+    }
+
+    pub(super) fn of_mandates(authority: &Authority, mandates: Vec<Mandate>) -> Notice {
+        let (decree, mandates) = (Decree::PastRecoveries, Some(mandates));
+        Notice::sign(
+            authority,
+            &Body { decree, kept: Vec::new(), kept_invitations: None, roll: None, mandates },
+        )
     }
 
     fn sign(authority: &Authority, body: &Body) -> Notice {
@@ -157,6 +173,10 @@ impl Notice {
 
     pub(super) fn roll(&self) -> Vec<Id> {
         self.body().and_then(|body| body.roll).unwrap_or_default()
+    }
+
+    pub(super) fn mandates(&self) -> Vec<Mandate> {
+        self.body().and_then(|body| body.mandates).unwrap_or_default()
     }
 
     pub(super) fn id(&self) -> NoticeId {

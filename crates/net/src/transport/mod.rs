@@ -477,6 +477,18 @@ impl Transport {
         self.shared.state.lock().sessions.membership.take_order(self.shared.boot, signed)
     }
 
+    /// For [`Config::authorities`](ringkeep_core::Config::authorities).
+    pub fn authorities(&self) -> ringkeep_core::Authorities {
+        self.shared.state.lock().sessions.membership.identity().ledger.for_core()
+    }
+
+    /// For [`Config::secret`](ringkeep_core::Config::secret).
+    pub fn secret(&self) -> ringkeep_core::Secret {
+        ringkeep_core::Secret(
+            self.shared.state.lock().sessions.membership.identity().secret_name(b"progress"),
+        )
+    }
+
     /// Puts a notice in force here, from where it spreads to every node.
     pub fn publish(&self, notice: Notice) -> Result<(), Unauthorized> {
         self.shared.learn(&mut self.shared.state.lock(), vec![notice])

@@ -89,6 +89,8 @@ pub struct Settings {
     pub switch_from: Option<Micros>,
     /// The same for 0.5.1. No node hears of it before the switch of 0.5.0.
     pub switch_0_5_1_from: Option<Micros>,
+    /// If not, the operator has the command of 0.5.0.
+    pub signs_mandates: bool,
 }
 
 impl Settings {
@@ -130,6 +132,7 @@ impl Default for Settings {
             trails: TrailTuning::default(),
             switch_from: Some(0),
             switch_0_5_1_from: Some(0),
+            signs_mandates: true,
         }
     }
 }
@@ -142,6 +145,7 @@ pub struct World {
     pub(crate) first_replicas: u8,
     /// What nodes are told in place of the count in the settings, while a ring of fewer copies migrates.
     pub(crate) signed_replicas: Option<u8>,
+    pub(crate) authorities: ringkeep_core::Authorities,
     pub noise: Noise,
     pub cuts: Vec<Cut>,
     pub machines: Vec<Machine>,
@@ -198,6 +202,7 @@ impl World {
             rng: fastrand::Rng::with_seed(crate::luck::reshuffled(seed)),
             first_replicas: settings.replicas,
             signed_replicas: None,
+            authorities: crate::operator::authorities(0),
             settings,
             noise: Noise::default(),
             cuts: Vec::new(),
@@ -318,8 +323,17 @@ impl World {
             requires_0_5: switch.is_some(),
             requires_0_5_1: switch >= Some(ringkeep_core::Release::SWITCH_0_5_1),
             has_grown: self.first_replicas >= 3 && settings.declares_growth || settings.declares_growth_early,
+            authorities: self.authorities.clone(),
+            secret: ringkeep_core::Secret(machine.contact.key.0),
             ..Config::new(me, self.signed_replicas.unwrap_or(settings.replicas), self.rng.u64(..))
         }
+    }
+
+    pub(crate) fn set_authorities(&mut self, authorities: ringkeep_core::Authorities) {
+        for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
+            process.node.set_authorities(authorities.clone());
+        }
+        self.authorities = authorities;
     }
 
     /// Starts the first node of a ring, and returns its disk as it was before that.

@@ -33,7 +33,7 @@ pub(super) struct Snare {
 pub struct Snared {
     pub to: usize,
     from: Sender,
-    packet: Packet,
+    pub packet: Packet,
 }
 
 impl Snared {
@@ -100,6 +100,13 @@ impl World {
             );
             self.give(to, Input::Packet(from, packet));
         }
+    }
+
+    /// A message that a running machine's node never sent arrives at once, as if its program had been changed.
+    pub fn send_as(&mut self, from: usize, to: usize, message: Message) {
+        let me = self.machines[from].status().expect("it runs").me;
+        let packet = Packet { lineage: self.lineage, messages: vec![message] };
+        self.deliver(vec![Snared { to, from: Sender::new(me.contact, me.boot), packet }]);
     }
 
     /// Takes the snared messages out of a packet, and returns whether there is still a packet to deliver.

@@ -203,6 +203,53 @@ fn word_of_a_recovery_from_before_the_switch_spreads_once_that_is_thrown() -> Ch
     exile.demand_an_end_within(SECOND, gateway)
 }
 
+/// The gateway hears of the recovery, and then restarts among the old members.
+fn restart_behind_the_cut(exile: &mut Exile) -> Checked<usize> {
+    let gateway = add_gateway(&mut exile.ring, FAR)?;
+    assert!(has_heard(&mut exile.ring, gateway));
+    exile.ring.world.crash(gateway);
+    exile.ring.world.cuts = vec![Cut::Apart([&exile.old[..], &[gateway]].concat())];
+    exile.ring.world.start(gateway);
+    exile.ring.world.offer_seed(gateway, 1);
+    exile.ring.run_for(20 * SECOND).map(|()| gateway)
+}
+
+fn before_mandates() -> Settings {
+    Settings { signs_mandates: false, switch_0_5_1_from: None, ..settings() }
+}
+
+#[test]
+fn word_with_no_mandate_keeps_a_restarted_nodes_own_clients_from_old_members() -> Checked {
+    let mut exile = Exile::begin(1, before_mandates())?;
+    exile.recover()?;
+    let gateway = restart_behind_the_cut(&mut exile)?;
+    let (ring, key) = (&mut exile.ring, &exile.key);
+    assert!(ring.get(gateway, key)?.is_err() && ring.put(gateway, key)?.is_err());
+    assert_eq!(ring.version(1, key)?, exile.stale, "one disk has stopped a range");
+    ring.finish()
+}
+
+#[test]
+fn an_operator_vouches_for_recoveries_from_before_the_switch_and_by_a_retired_key() -> Checked {
+    for is_retired in [false, true] {
+        let mut exile = Exile::begin(1, if is_retired { settings() } else { before_mandates() })?;
+        exile.recover()?;
+        exile.ring.run_for(10 * SECOND)?;
+        match is_retired {
+            true => exile.ring.replace_authority(),
+            false => exile.ring.world.settings.switch_0_5_1_from = Some(exile.ring.world.now),
+        }
+        exile.ring.run_for(5 * SECOND)?;
+        let unvouched = exile.ring.join_at(exile.ring.world.machines[FAR].id().next(), MACHINES);
+        exile.ring.run_for(20 * SECOND)?;
+        assert!(!has_heard(&mut exile.ring, unvouched), "word spreads with no mandate");
+        assert_eq!(exile.ring.vouch_for_recoveries(FAR)?, 1);
+        let gateway = restart_behind_the_cut(&mut exile)?;
+        exile.demand_an_end_within(SECOND, gateway)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn every_node_of_an_idle_ring_hears_of_many_recoveries_and_then_asks_no_more() -> Checked {
     const NODES: usize = 150;

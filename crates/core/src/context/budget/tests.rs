@@ -390,7 +390,7 @@ fn a_neighbour_that_was_deaf_for_a_while_is_no_sign_of_a_full_line() {
 #[test]
 fn a_pulse_never_waits() {
     let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
-    let mine = Reading { progress: Progress { life: 1, batches: 1 }, seconds: 0 };
+    let mine = Reading { progress: Progress { life: 1, batches: 1 }, seconds: 0, sum: None };
     let pulse = Pulse {
         millis: None,
         set_clock: None,

@@ -11,7 +11,7 @@ use super::rows::Rows;
 use super::{Barrier, Disk, Meta};
 use crate::context::pace::RealTime;
 use crate::rules::recovery::{Decision, Motion};
-use crate::types::{Fetch, Id, Record, Span, Table, Time, kept};
+use crate::types::{Fetch, Id, Mandate, Record, Span, Table, Time, kept};
 use crate::wire::Unproven;
 
 const STEP_ROWS: usize = 512;
@@ -25,6 +25,8 @@ pub(crate) struct Draft {
     #[n(2)] pub unproven: Unproven,
     /// Only then is it saved.
     #[n(3)] pub is_pledged: bool,
+    /// The proof for word of the recovery, once it is chosen.
+    #[n(4)] pub mandate: Option<Mandate>,
     /// When the agent will have been silent for too long. A restart ends the wait.
     #[cbor(skip)] pub lapses_at: RealTime,
     #[cbor(skip)] pub tell_at: Time,

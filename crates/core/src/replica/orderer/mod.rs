@@ -119,7 +119,7 @@ impl Orderer {
         for claim in self.overlapping(disturbed) {
             for (part, slot) in env.disk.slots.parts(claim.span) {
                 let is_kept = matches!(slot, Some(crate::rules::Slot::Held(held)) if held.route(part).ballot == claim.ballot)
-                    && !env.herald.known.has_ended(part, claim.ballot.epoch);
+                    && !env.herald.lore.known.has_ended(part, claim.ballot.epoch);
                 lost.extend((!is_kept).then_some(part));
                 if !is_kept && claim.takes_requests() {
                     env.line.suspect(env.cx);
@@ -258,6 +258,9 @@ impl Orderer {
         }
         if matches!(reply, Reply::Swept(.., Some(echo)) if !claim.awaits(from, (at, tag), echo)) {
             return claim.note_answer(env, from);
+        }
+        if claim.puts_off(env, from, &reply) {
+            return;
         }
         claim.hear_ticks(env, from, (at, tag), &reply);
         if matches!(reply, Reply::Alive { .. } | Reply::Swept(..)) {

@@ -33,7 +33,7 @@ impl Reads {
     }
 
     fn glimpse(&mut self, env: &mut Env, from: &Contact, peek: &Peek) -> Glimpse {
-        let found = env.disk.past.find(peek.id, &env.herald.known).zip(env.cx.both_clocks());
+        let found = env.disk.past.find(peek.id, &env.herald.lore.known).zip(env.cx.both_clocks());
         self.wishes.note(env, peek, found.as_ref().and_then(|((since, _), now)| since.elapsed(*now)));
         let vouched = found.and_then(|((since, place), now)| {
             let record = match place {

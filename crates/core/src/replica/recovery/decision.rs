@@ -186,6 +186,7 @@ fn adopt(env: &mut Env, draft: &Draft) {
         }
     }
     member::learn_roster(env, span, roster);
+    draft.mandate.iter().for_each(|mandate| super::herald::proclaim(env, mandate));
     told.iter().for_each(|node| env.cx.send(node, ToMember::Installed { span, roster: roster.clone() }));
     if draft.is_led_by(env.cx.me.id()) {
         env.cx.notify(Notice::Recovered(span));
@@ -258,6 +259,7 @@ mod tests {
             motion: motion.clone(),
             unproven: Unproven::All,
             is_pledged: true,
+            mandate: None,
             lapses_at: env.cx.pace.real_now() + secs(10),
             tell_at: Time(0),
             adopted_until: None,

@@ -2,6 +2,7 @@
 //!
 //! A node that knows of any shows a digest to each peer that it talks to, and one that differs asks for the rest.
 //! A request about a recovered span doesn't wait for that: the word goes ahead of it, in the same datagram.
+//! [`Lore`] decides which word counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,11 +11,14 @@ use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;
+use crate::context::config::{Config, REPLICAS_MIN};
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::env::Env;
-use crate::rules::Recoveries;
-use crate::types::{Id, Sender, Span, Time, codec, kept, ms, secs};
-use crate::wire::{Message, Tidings};
+use crate::ring::Overlay;
+use crate::rules::Lore;
+use crate::rules::succession::is_a_recovery_ahead;
+use crate::types::{Authorities, Contact, Id, Mandate, Release, Sender, Span, Time, codec, kept, ms, secs};
+use crate::wire::{Message, Tidings, ToEntry, ToMember};
 
 const SHOW_INTERVAL: Duration = secs(1);
 /// A peer's digest stands for so long.
@@ -25,16 +29,22 @@ const ASK_INTERVAL: Duration = ms(250);
 const LOOK_INTERVAL: Duration = ms(250);
 /// Random peers that are shown a new digest at once. Ordinary traffic reaches the rest.
 const FANOUT: usize = 3;
-const NEWS_PER_DATAGRAM: usize = 20;
+const NEWS_PER_DATAGRAM: usize = 6;
+const PREFACE_WORDS_MAX: usize = 20;
 /// An answer ends with the sector that takes it to so many.
 const NEWS_PER_ANSWER: usize = 100;
-/// Three for each range of the largest ring. Only a faulty peer could name more.
-const SPANS_MAX: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Herald {
-    pub known: Recoveries,
-    /// Of `known`, by the sector in which each span ends.
+    pub lore: Lore,
+    /// The keys that `lore` was judged by, and whether the ring required 0.5.1.
+    keys: Vec<[u8; 32]>,
+    requires_0_5_1: bool,
+    /// How much of [`Authorities::vouched`] it has.
+    vouched_len: usize,
+    /// That of the packet in hand, and its sender.
+    caveat: Option<(Id, Vec<(Span, u64)>)>,
+    /// Of what is known, by the sector in which each span ends.
     digests: BTreeMap<u8, u32>,
     digest: u32,
     has_unspread_news: bool,
@@ -51,38 +61,62 @@ fn sector_of(id: Id) -> u8 {
 }
 
 impl Herald {
-    pub fn load(disk: &mut Disk) -> Herald {
-        let mut herald = Herald::default();
-        herald.note(&disk.meta::<Vec<_>>(Meta::Recoveries).unwrap_or_default());
+    pub fn load(disk: &mut Disk, config: &Config) -> Herald {
+        let saved =
+            (disk.meta(Meta::Recoveries).unwrap_or_default(), disk.meta(Meta::Mandates).unwrap_or_default());
+        let mut herald = Herald {
+            lore: Lore::load(saved, &config.authorities),
+            keys: config.authorities.keys.clone(),
+            requires_0_5_1: config.requires_0_5_1,
+            ..Herald::default()
+        };
+        herald.sum_up();
         herald
+    }
+
+    fn save(&self, disk: &mut Disk) {
+        let (words, mandates) = self.lore.saved();
+        disk.set_meta(Meta::Recoveries, &words);
+        disk.set_meta(Meta::Mandates, &mandates);
     }
 
     pub fn may_be_newly_recovered(&self, now: Time, id: Id) -> bool {
         self.news_at.is_some_and(|at| now - at < NEWS_LIFE)
-            && self.known.within(Span::point(id)).next().is_some()
+            && self.lore.known.within(Span::point(id)).next().is_some()
     }
 
-    /// Returns whether any is news.
-    fn note(&mut self, words: &[(Span, u64)]) -> bool {
-        let is_news =
-            |(span, epoch): &&(Span, u64)| self.known.len() < SPANS_MAX && self.known.note(*span, *epoch);
-        if words.iter().filter(is_news).count() == 0 {
-            return false;
-        }
+    fn sum_up(&mut self) {
         self.digests.clear();
-        for word in self.known.within(Span::ALL) {
+        for word in self.lore.known.within(Span::ALL) {
             *self.digests.entry(sector_of(word.0.last)).or_default() ^= xxh3_64(&codec::encode(&word)) as u32;
         }
         self.digest = self.digests.values().fold(0, |all, digest| all ^ digest);
         (self.shown_at, self.agreed_at) = Default::default();
-        true
+    }
+
+    /// The words, while any receiver may need them, and their proof.
+    fn proven(&self, config: &Config, words: &[(Span, u64)]) -> (Vec<(Span, u64)>, Vec<Mandate>) {
+        let mandates = self.lore.mandates_for(words.iter().map(|(span, _)| *span));
+        (if config.requires_0_5_1 { Vec::new() } else { words.to_vec() }, mandates)
+    }
+
+    fn send_news(&self, cx: &mut Context, to: &Contact, words: &[(Span, u64)]) {
+        for words in words.chunks(NEWS_PER_DATAGRAM) {
+            let (words, mandates) = self.proven(&cx.config, words);
+            cx.send(to, Tidings::News(words, mandates));
+        }
+    }
+
+    /// Tells a node what is known of a span.
+    pub fn tell(&self, cx: &mut Context, to: &Contact, span: Span) {
+        self.send_news(cx, to, &Vec::from_iter(self.lore.known.within(span).take(PREFACE_WORDS_MAX)));
     }
 
     /// The asker's own ranges come first, which lie just before it.
     fn answer(&self, asker: Id, theirs: &BTreeMap<u8, u32>) -> Vec<(Span, u64)> {
         let differs = |sector: u8| self.digests.get(&sector) != theirs.get(&sector);
         let mut news =
-            Vec::from_iter(self.known.within(Span::ALL).filter(|it| differs(sector_of(it.0.last))));
+            Vec::from_iter(self.lore.known.within(Span::ALL).filter(|it| differs(sector_of(it.0.last))));
         news.sort_by_key(|(span, _)| sector_of(asker).wrapping_sub(sector_of(span.last)));
         let mut len = 0;
         for sector in news.chunk_by(|one, next| sector_of(one.0.last) == sector_of(next.0.last)) {
@@ -92,32 +126,60 @@ impl Herald {
         news
     }
 
-    fn preface(&self, now: Time, to: Id, messages: &[Message]) -> Option<Message> {
+    fn preface(&self, config: &Config, now: Time, to: Id, messages: &[Message]) -> Option<Message> {
         if self.agreed_at.get(&to).is_some_and(|at| now - *at < AGREEMENT_LIFE) {
             return None;
         }
         let spans = messages.iter().flat_map(Message::asks_about);
         let words =
-            BTreeSet::from_iter(spans.flat_map(|span| self.known.within(span).take(NEWS_PER_DATAGRAM)));
-        (!words.is_empty() && kept("word-of-a-recovery-precedes-a-request"))
-            .then(|| Tidings::Preface(words.into_iter().collect()).into())
+            BTreeSet::from_iter(spans.flat_map(|span| self.lore.known.within(span).take(PREFACE_WORDS_MAX)));
+        (!words.is_empty() && kept("word-of-a-recovery-precedes-a-request")).then(|| {
+            let (words, mandates) = self.proven(config, &Vec::from_iter(words));
+            Tidings::Preface(words, mandates).into()
+        })
     }
 
-    fn heads(&mut self, now: Time, to: Id, messages: &[Message]) -> Vec<Message> {
-        let is_due = self.shown_at.get(&to).is_none_or(|at| now - *at >= SHOW_INTERVAL);
+    fn caveats(&self, message: &Message) -> impl Iterator<Item = (Span, u64)> {
+        let spans = if self.lore.has_unproven() { message.requests_about() } else { Vec::new() };
+        spans.into_iter().flat_map(|span| self.lore.caveats(span).take(PREFACE_WORDS_MAX))
+    }
+
+    fn heads(&mut self, config: &Config, now: Time, to: Id, messages: &[Message]) -> Vec<Message> {
+        let is_due =
+            !self.lore.known.is_empty() && self.shown_at.get(&to).is_none_or(|at| now - *at >= SHOW_INTERVAL);
         if is_due {
             self.shown_at.insert(to, now);
         }
-        self.preface(now, to, messages)
+        let caveats = BTreeSet::from_iter(messages.iter().flat_map(|it| self.caveats(it)));
+        self.preface(config, now, to, messages)
             .into_iter()
+            .chain((!caveats.is_empty()).then(|| Tidings::Caveat(Vec::from_iter(caveats)).into()))
             .chain(is_due.then(|| Tidings::Digest(self.digest).into()))
             .collect()
     }
 
+    /// A node of 0.5.0 reads no caveat, so it is not asked.
+    fn withhold_requests(&self, cx: &mut Context, ring: &Overlay) {
+        let may_send = |to: &Contact, message: &Message| {
+            self.caveats(message).next().is_none()
+                || ring.record(to.id()).is_some_and(|peer| peer.release() >= Release::SWITCH_0_5_1)
+        };
+        cx.outbox.retain(|(to, _), messages| {
+            let was_empty = messages.is_empty();
+            messages.retain(|message| match message {
+                Message::Relay { to, message } => Message::relayed_in(message).all(|it| may_send(to, &it)),
+                _ => may_send(to, message),
+            });
+            was_empty || !messages.is_empty()
+        });
+    }
+
     /// For packets that are about to leave.
-    pub fn add_tidings(&mut self, cx: &mut Context) {
-        if self.known.is_empty() {
+    pub fn add_tidings(&mut self, cx: &mut Context, ring: &Overlay) {
+        if !cx.config.requires_0_5 || self.lore.known.is_empty() && !self.lore.has_unproven() {
             return;
+        } else if self.lore.has_unproven() && !cx.config.requires_0_5_1 {
+            self.withhold_requests(cx, ring);
         }
         let meters_uplink = cx.links.policy().meters_uplink;
         for ((to, _), messages) in cx.outbox.iter_mut().filter(|(_, messages)| !messages.is_empty()) {
@@ -126,17 +188,42 @@ impl Herald {
                 if let Message::Relay { to, message: bytes } = message
                     && let Some(inner) = Message::relayed_in(bytes).last()
                 {
-                    let heads = self.heads(cx.now, to.id(), &[inner]);
+                    let heads = self.heads(&cx.config, cx.now, to.id(), &[inner]);
                     added_len += heads.iter().map(codec::encoded_len).sum::<usize>();
                     bytes.extend(heads.iter().flat_map(codec::encode));
                 }
             }
-            let heads = self.heads(cx.now, to.id(), messages);
+            let heads = self.heads(&cx.config, cx.now, to.id(), messages);
             added_len += heads.iter().map(codec::encoded_len).sum::<usize>();
             cx.budget.add_to(&messages[0], added_len, meters_uplink);
             let postmarks = messages.iter().take_while(|it| it.is_head()).count();
             messages.splice(postmarks..postmarks, heads);
         }
+    }
+
+    pub fn begin_packet(&mut self) {
+        self.caveat = None;
+    }
+
+    /// Whether its packet's caveat rules this node out. A hub would ask the members on the sender's behalf.
+    pub fn declines(&self, disk: &Disk, from: &Sender, message: &Message) -> bool {
+        let Some((_, words)) = self.caveat.as_ref().filter(|(sender, _)| *sender == from.id()) else {
+            return false;
+        };
+        let needs_no_seat = matches!(
+            message,
+            Message::Entry(ToEntry::Ask { .. } | ToEntry::Peek(_)) | Message::Member(ToMember::Peek(_))
+        );
+        let may_be_ended = |span: Span, epoch: u64| {
+            disk.slots.held(span).any(|(_, held)| is_a_recovery_ahead(epoch, held.roster.epoch))
+                || needs_no_seat
+                    && disk.slots.held(span).next().is_none()
+                    && !self.lore.has_heard(span, epoch)
+        };
+        let is_ruled_out = |asked: Span| {
+            words.iter().any(|(span, epoch)| span.overlap(asked).is_some_and(|it| may_be_ended(it, *epoch)))
+        };
+        message.requests_about().into_iter().any(is_ruled_out)
     }
 }
 
@@ -152,45 +239,88 @@ pub(crate) fn handle_tidings(env: &mut Env, from: &Sender, tidings: Tidings) {
             }
         }
         Tidings::Sectors(theirs) => {
-            for words in herald.answer(from.id(), &theirs).chunks(NEWS_PER_DATAGRAM) {
-                env.cx.send(&from.contact, Tidings::News(words.to_vec()));
-            }
+            herald.send_news(env.cx, &from.contact, &herald.answer(from.id(), &theirs))
         }
-        Tidings::News(words) | Tidings::Preface(words) => take_in(env, &words),
+        Tidings::News(words, mandates) | Tidings::Preface(words, mandates) => take_in(env, &words, &mandates),
+        Tidings::Caveat(words) => herald.caveat = Some((from.id(), words)),
     }
 }
 
-fn take_in(env: &mut Env, words: &[(Span, u64)]) {
-    if env.herald.note(words) {
-        (env.herald.has_unspread_news, env.herald.news_at) = (true, Some(env.cx.now));
+/// It stops at the first forged mandate, so that a message costs one failed check at most.
+fn take_in(env: &mut Env, words: &[(Span, u64)], mandates: &[Mandate]) {
+    let (herald, config) = (&mut *env.herald, &env.cx.config);
+    let signed = mandates.iter().map_while(|it| herald.lore.hear(it, &config.authorities));
+    let mut news = signed.filter(|is_news| *is_news).count();
+    news += words.iter().filter(|word| herald.lore.hear_unsigned(**word, config.requires_0_5_1)).count();
+    if news > 0 {
+        herald.sum_up();
+        (herald.has_unspread_news, herald.news_at) = (true, Some(env.cx.now));
         env.cx.cache_era += 1;
         end_recovered(env, Span::ALL);
     }
 }
 
+/// Word of a recovery begins at its parties. It is saved at once, as no other node has it.
+pub(super) fn proclaim(env: &mut Env, mandate: &Mandate) {
+    if kept("word-of-a-recovery-spreads") {
+        take_in(env, &[], std::slice::from_ref(mandate));
+        env.herald.save(env.disk);
+    }
+}
+
+/// Word stops counting at the switch if it is unsigned, and when its key is retired. The operator then vouches for it.
+fn follow_authorities(env: &mut Env) {
+    let (herald, config) = (&mut *env.herald, &env.cx.config);
+    let Authorities { keys, vouched, .. } = &config.authorities;
+    let has_retired = herald.keys.iter().any(|key| !keys.contains(key));
+    if has_retired || herald.requires_0_5_1 != config.requires_0_5_1 {
+        herald.lore = Lore::load(herald.lore.saved(), &config.authorities);
+        (herald.requires_0_5_1, herald.vouched_len) = (config.requires_0_5_1, 0);
+        herald.sum_up();
+    }
+    herald.keys.clone_from(keys);
+    let new = vouched.get(herald.vouched_len..).unwrap_or_default().concat();
+    herald.vouched_len = vouched.len();
+    take_in(env, &[], &new);
+}
+
 /// Call it whenever a roster or a recovery has become known.
 pub(crate) fn end_recovered(env: &mut Env, span: Span) {
-    for (recovered, epoch) in env.herald.known.within(span) {
+    for (recovered, epoch) in env.herald.lore.known.within(span) {
         env.disk.slots.update(recovered, |holding| holding.end_if_recovered(epoch));
     }
 }
 
-/// Word begins at the members of a recovered range, whose roster shows it for good.
+/// Without a mandate, word begins at the rosters that seat this run. No edit of a disk can know its boot, but one can
+/// make a roster so small that the node seats itself.
+fn firsthand_words(env: &Env) -> Vec<(Span, u64)> {
+    let seats = env.disk.slots.held(Span::ALL).filter(|(_, held)| {
+        held.vote(&env.cx.me).is_some_and(|vote| vote.fresh) && held.roster.size() >= REPLICAS_MIN
+            || !kept("word-begins-at-a-fresh-seat")
+    });
+    let words = seats.flat_map(|(span, held)| {
+        held.roster.sure_recoveries(span).into_iter().filter(|(_, at)| *at <= held.roster.epoch)
+    });
+    words.collect()
+}
+
 pub(crate) fn spread_tidings(env: &mut Env) {
     let now = env.cx.now;
     if now < env.herald.look_at {
         return;
     }
     env.herald.look_at = now + LOOK_INTERVAL;
-    if env.cx.config.requires_0_5 && kept("word-of-a-recovery-spreads") {
-        let held = env.disk.slots.held(Span::ALL);
-        take_in(env, &Vec::from_iter(held.flat_map(|(span, it)| it.roster.sure_recoveries(span))));
+    follow_authorities(env);
+    if !env.cx.config.requires_0_5 {
+        return;
+    } else if !env.cx.config.requires_0_5_1 && kept("word-of-a-recovery-spreads") {
+        take_in(env, &firsthand_words(env), &[]);
     }
     let herald = &mut *env.herald;
     herald.shown_at.retain(|_, at| now - *at < SHOW_INTERVAL);
     herald.agreed_at.retain(|_, at| now - *at < AGREEMENT_LIFE);
     if std::mem::take(&mut herald.has_unspread_news) {
-        env.disk.set_meta(Meta::Recoveries, &Vec::from_iter(herald.known.within(Span::ALL)));
+        herald.save(env.disk);
         for peer in env.ring.sample(&mut env.cx.rng).iter().take(FANOUT) {
             herald.shown_at.insert(peer.id(), now);
             env.cx.send(&peer.contact, Tidings::Digest(herald.digest));

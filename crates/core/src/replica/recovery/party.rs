@@ -137,7 +137,7 @@ fn presence(env: &Env, span: Span, nonce: u64) -> Presence {
 /// A request is good for less time than the lease that it begins, so a late copy can't hide that one has lapsed.
 /// Only a recovery that may lose writes takes the place of one whose seats can't decide.
 fn stand_still(env: &mut Env, orderer: &mut Orderer, span: Span, hold: Hold) -> bool {
-    let Hold { seen: (boot, seen_at), motion, is_intact, unproven, needed_len } = hold;
+    let Hold { seen: (boot, seen_at), motion, is_intact, unproven, needed_len, order } = hold;
     let now = env.cx.pace.real_now();
     let gives_way =
         |old: &Draft| !is_intact && !is_under_way(env, old) && old.motion.roster.epoch < motion.roster.epoch;
@@ -163,6 +163,7 @@ fn stand_still(env: &mut Env, orderer: &mut Orderer, span: Span, hold: Hold) -> 
             motion,
             unproven,
             is_pledged: false,
+            mandate: order.and_then(|order| order.mandate),
             lapses_at,
             tell_at,
             adopted_until: None,

@@ -102,7 +102,7 @@ impl Cache {
             if expiry.has_passed(env) || !may_keep(env) {
                 spent.push((span, false));
             } else {
-                let recovered = env.herald.known.within(span).filter_map(|(part, _)| part.overlap(span));
+                let recovered = env.herald.lore.known.within(span).filter_map(|(part, _)| part.overlap(span));
                 let passed_over =
                     recovered.filter(|part| aside::unheeding_recovery(env, part.last).is_some());
                 spent.extend(passed_over.map(|part| (part, false)));

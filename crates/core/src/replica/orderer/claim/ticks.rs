@@ -9,7 +9,7 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::apply::Turn;
 use crate::types::{
-    Birth, FormerEra, Id, Past, Record, Sender, Span, Tag, Tick, TickBounds, TickHistory, Write,
+    Birth, FormerEra, Id, Past, Record, Sender, Span, Tag, Tick, TickBounds, TickHistory, Write, kept,
     least_elsewhere, secs,
 };
 use crate::wire::{Reply, SweepEcho};
@@ -22,6 +22,7 @@ const LEAD_MIN: Duration = secs(30);
 const RAISE_TIME_MAX: Duration = secs(5);
 /// While a key is busy, its members hear of the past this often. They remember its dropped notes for longer.
 const PAST_GAP: Duration = secs(10);
+const DOUBTED_PROMISE_WAIT: Duration = secs(2);
 
 impl Claim {
     pub fn ticks_for_seal(&self) -> Option<TickBounds> {
@@ -93,6 +94,23 @@ impl Claim {
             recovered_at: self.roster.recovered_at,
             era: known_as.map_or(self.era(), |former| former.era),
         }
+    }
+
+    /// Ticks never go back, and the horizon ends graves and tags. So a promise whose bounds no clock here explains is
+    /// left out, as if it were lost, for long enough that the others can be a quorum. It may be true, if they can't.
+    pub fn puts_off(&self, env: &Env, from: &Sender, reply: &Reply) -> bool {
+        let (Phase::Preparing(preparing), Reply::Promised { ticks: Some(report), .. }) = (&self.phase, reply)
+        else {
+            return false;
+        };
+        let stored = env.disk.slots.held(self.span).filter_map(|(_, held)| held.ticks);
+        let own = stored.fold(self.ticker.ticks.offered(), TickBounds::highest);
+        let lead = env.cx.config.trails.ceiling_lead;
+        let now = Tick::from(env.cx.mark()).max(own.ceiling - lead).max(own.horizon);
+        (report.bounds.horizon > now || report.bounds.ceiling > now + 3 * lead.max(LEAD_MIN))
+            && from.id() != env.cx.me.id()
+            && env.cx.now - preparing.began < DOUBTED_PROMISE_WAIT
+            && kept("a-promise-from-the-future-waits")
     }
 
     /// Call it before the reply is counted.
