@@ -116,7 +116,14 @@ fn a_gateway_that_is_out_of_touch_drops_its_cache_and_an_idle_one_does_not() -> 
     ring.world.cuts = vec![Cut::Apart(vec![gateway])];
     assert!(is_served(&mut ring, gateway, &key)?);
     ring.run_for(11 * SECOND)?;
+    ring.world.cuts.clear();
+    ring.run_for(10 * SECOND)?;
+    ring.world.screen(
+        0..3,
+        is!(Member(wire::ToMember::Peek(_) | wire::ToMember::Read(_)) | Orderer(GetMany { .. })),
+    );
     assert!(!is_served(&mut ring, gateway, &key)?);
+    ring.world.lift_snares();
     ring.finish()
 }
 
