@@ -1,5 +1,7 @@
 # Seven founders drowned in their own misgivings
 
+> Superseded in part by [A burst of joins flooded the founders](a-burst-of-joins-flooded-the-founders.md).
+
 ## The problem
 
 At `7c793066`, 20,000 real processes joined a new ring within 90 s, as they had in [an earlier run](../figures/where-the-time-goes.md#the-first-run) that went well. Every node reported ready.

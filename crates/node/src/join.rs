@@ -12,7 +12,7 @@ use crate::error::Error;
 use crate::folder::Stage;
 use crate::handle::Handle;
 use crate::life::{Life, Link};
-use crate::placing::{Site, choose_site};
+use crate::placing::{Site, choose_site, sites_wanted};
 use crate::reachability;
 use crate::seeds::{self, Backoff};
 use crate::storage::Disk;
@@ -88,11 +88,16 @@ async fn survey(ring: &Handle, ids: &[Id]) -> Option<usize> {
     {
         sleep(READY_POLL).await;
     }
-    let lookups: Vec<_> = ids.iter().copied().map(locate).collect();
-    let mut sites = Vec::new();
-    for (&id, lookup) in ids.iter().zip(lookups) {
-        if let Ok(Ok(Response::Located(range))) = timeout_at(give_up, lookup).await {
-            sites.push(Site { before: range.predecessor, id, after: range.owner.id() });
+    let (mut sites, mut asked) = (Vec::new(), 0);
+    while let Some(next @ [_, ..]) = ids.get(asked..sites_wanted(&sites).min(ids.len()))
+        && Instant::now() < give_up
+    {
+        asked += next.len();
+        let lookups: Vec<_> = next.iter().copied().map(locate).collect();
+        for (&id, lookup) in next.iter().zip(lookups) {
+            if let Ok(Ok(Response::Located(range))) = timeout_at(give_up, lookup).await {
+                sites.push(Site { before: range.predecessor, id, after: range.owner.id() });
+            }
         }
     }
     tracing::debug!("looked up {} of {} candidate IDs", sites.len(), ids.len());

@@ -5,6 +5,8 @@ use ringkeep_core::Id;
 /// Nodes that join together can't see each other, and would all crowd into the best place in a small ring.
 /// So a node compares only one candidate for every this many nodes.
 const NODES_A_CHOICE: u128 = 12;
+/// Enough to tell roughly how large the ring is.
+const SITES_MIN: usize = 3;
 
 /// An ID, and the nodes on each side of it.
 #[derive(Clone, Copy, Debug)]
@@ -26,12 +28,22 @@ impl Site {
     }
 }
 
-/// The site that best splits a long range. `sites` must be in random order.
-pub fn choose_site(sites: &[Site]) -> Option<Id> {
+/// How many sites are worth comparing, in a ring of the size that these suggest.
+fn choices(sites: &[Site]) -> usize {
     let mut sizes: Vec<_> = sites.iter().map(Site::implied_ring_size).collect();
     sizes.sort_unstable();
-    let choices = (sizes.get(sizes.len() / 2)? / NODES_A_CHOICE).clamp(1, sites.len() as u128);
-    sites[..choices as usize].iter().max_by_key(|site| site.room()).map(|site| site.id)
+    let size = sizes.get(sizes.len() / 2).unwrap_or(&0);
+    usize::try_from(size / NODES_A_CHOICE).unwrap_or(usize::MAX).max(1)
+}
+
+/// How many to have looked up in all. A small ring has few nodes to answer them, and may have thousands asking.
+pub fn sites_wanted(sites: &[Site]) -> usize {
+    choices(sites).max(SITES_MIN)
+}
+
+/// The site that best splits a long range. `sites` must be in random order.
+pub fn choose_site(sites: &[Site]) -> Option<Id> {
+    sites.iter().take(choices(sites)).max_by_key(|site| site.room()).map(|site| site.id)
 }
 
 #[cfg(test)]
@@ -48,6 +60,12 @@ mod tests {
     fn in_a_large_ring_the_roomiest_site_wins() {
         let sites = sites(1000, [5, 45, 90]);
         assert_eq!(choose_site(&sites), Some(sites[1].id));
+    }
+
+    #[test]
+    fn only_as_many_sites_are_looked_up_as_will_be_compared() {
+        let wanted = [3, 30, 125, 1205].map(|nodes| sites_wanted(&sites(nodes, [5, 45, 90])));
+        assert_eq!((sites_wanted(&[]), wanted), (3, [3, 3, 10, 100]));
     }
 
     #[test]

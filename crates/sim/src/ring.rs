@@ -142,9 +142,9 @@ impl Ring {
         self.world.check_deadlines()
     }
 
-    /// Runs until these requests, of which none has been answered yet, have been.
+    /// Runs until these requests have been answered. Any that may have been already must be [watched](Ring::watch).
     pub fn wait_for(&mut self, tags: &[u64]) -> Checked<Vec<Answer>> {
-        self.awaited.extend(tags.iter().map(|&tag| (tag, None)));
+        tags.iter().for_each(|&tag| _ = self.awaited.entry(tag).or_default());
         let give_up = self.world.now + 60 * SECOND;
         let mut answers = Vec::with_capacity(tags.len());
         for tag in tags {

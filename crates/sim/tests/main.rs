@@ -44,6 +44,7 @@ mod shared_room;
 mod slow_disks;
 mod snapshots;
 mod sole_copies;
+mod storms;
 mod trails;
 mod twists;
 

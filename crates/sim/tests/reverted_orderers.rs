@@ -201,6 +201,7 @@ fn a_reverted_orderer_gets_no_vote_for_a_write_and_repairs_nobody() -> Checked {
         let other_keys = Vec::from_iter(ring.keys_of(0).skip(1).take(200));
         ring.world.screen(others, is!(Member(Accept(_))));
         let mut sent: Vec<u64> = (1..writes).map(|_| ring.begin_write(0, &key, true)).collect();
+        sent.iter().for_each(|tag| ring.watch(*tag));
         ring.run_for(20 * MS)?;
         ring.world.lift_snares();
         ring.world.screen([0], is!(Pulse(_)));

@@ -11,12 +11,16 @@ use crate::placement;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
-use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Span, Time, Vote, kept, secs};
+use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Roster, Sender, Span, Time, Vote, kept, secs};
 use crate::wire::{Read, Report, Route, ToMember};
 
 const ASKED_MAX: usize = 128;
 const WALKS_MAX: usize = 32;
-const RETRY_MAX: Duration = secs(1);
+const TIMEOUT_MAX: Duration = secs(1);
+/// Thousands of nodes may be asking the members of one range, which is slow for that very reason.
+const RETRY_MAX: Duration = secs(8);
+/// Most rounds ask only the members that have yet to vouch for their roster, but those may be gone with it.
+const ROUNDS_PER_FULL_ROUND: u32 = 4;
 /// After this long on one range, the log says why the leave waits.
 const NOTICE_AFTER: Duration = secs(10);
 
@@ -36,6 +40,9 @@ struct Walk {
     around: Option<Neighbourhood>,
     is_looking_up: bool,
     asked: Vec<Asked>,
+    /// The latest that any of them has named.
+    roster: Option<Roster>,
+    began: Time,
     rounds: u32,
     retry_at: Time,
     notice_at: Time,
@@ -46,6 +53,13 @@ struct Asked {
     peer: Peer,
     /// Its latest word, if that was as a member of an unsealed roster.
     word: Option<(Route, Vote)>,
+}
+
+impl Asked {
+    fn has_yet_to_vouch_for(&self, roster: &Roster) -> bool {
+        let has_vouched = |(route, vote): &(Route, Vote)| route.roster.nonce == roster.nonce && !vote.blank;
+        roster.seat_of(self.peer.id()).is_some() && !self.word.as_ref().is_some_and(has_vouched)
+    }
 }
 
 impl Clearance {
@@ -117,6 +131,8 @@ impl Walk {
             around: around.filter(|around| around.covers(at)),
             is_looking_up: false,
             asked: Vec::new(),
+            roster: None,
+            began: env.cx.now,
             rounds: 0,
             retry_at: env.cx.now,
             notice_at: env.cx.now + NOTICE_AFTER,
@@ -145,7 +161,8 @@ impl Walk {
             return;
         }
         let timeout = backoff(2 * env.cx.links.stranger_timeout(), self.rounds);
-        self.retry_at = env.cx.wake_after(timeout.min(RETRY_MAX));
+        let patience = ((env.cx.now - self.began) / 2).min(RETRY_MAX);
+        self.retry_at = env.cx.wake_after(timeout.min(TIMEOUT_MAX).max(patience));
         if (self.around.is_none() || self.rounds > 0) && !self.is_looking_up && env.ring.is_joined() {
             self.is_looking_up = true;
             env.ring.lookup(env.cx, self.tag, self.at, false);
@@ -157,7 +174,9 @@ impl Walk {
                 env.ring.suspect(env.cx, &asked.peer);
             }
         }
-        self.asked.iter().for_each(|asked| self.send_read(env, &asked.peer));
+        let roster = self.roster.as_ref().filter(|_| !self.rounds.is_multiple_of(ROUNDS_PER_FULL_ROUND));
+        let is_needed = |asked: &&Asked| roster.is_none_or(|roster| asked.has_yet_to_vouch_for(roster));
+        self.asked.iter().filter(is_needed).for_each(|asked| self.send_read(env, &asked.peer));
         self.ask_successors(env);
         self.rounds += 1;
     }
@@ -212,6 +231,9 @@ impl Walk {
         let is_sound = |route: &&Route| route.roster.is_well_formed() && route.span.contains(self.at);
         let Some(route) = report.route.as_ref().filter(is_sound) else { return };
         let roster = &route.roster;
+        if self.roster.as_ref().is_none_or(|known| known.epoch <= roster.epoch) {
+            self.roster = Some(roster.clone());
+        }
         if roster.seat_of(env.cx.me.id()).is_some() {
             // Its members may have lost this node's address, so it takes the seat without being told.
             member::learn_roster(env, route.span, roster);

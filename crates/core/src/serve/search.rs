@@ -13,6 +13,7 @@ use crate::wire::{Message, Read, Route};
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
 const ASKED_MAX: usize = 48;
+const PIVOTS_AT_ONCE: usize = 4;
 const DIG_FREELY_FOR: Duration = secs(1);
 /// A request that asks only those that may count still asks all so often, as it may be wrong about who they are.
 pub(super) const TRIES_PER_FULL_ROUND: u32 = 4;
@@ -163,6 +164,10 @@ impl Search {
     }
 
     pub fn add_route(&mut self, env: &Env, route: &Route) {
+        // A long search must still have room for the members that it was for.
+        if self.nodes.len() + route.roster.seats.len() > ASKED_MAX {
+            self.nodes.retain(|node| node.is_seated || route.roster.seat_of(node.id()).is_some());
+        }
         route
             .roster
             .seats
@@ -205,12 +210,12 @@ impl Search {
         for peer in placement::distinct_hosts(&around.successors, hosts, |_| true) {
             self.add_one(env, peer.contact, &peer);
         }
-        self.add_absent_if_misled(env, id);
+        self.add_others_if_misled(env, id);
     }
 
-    /// If the listed nodes know of no holder, adds the absent ones among them, and returns whether there are any. The
-    /// table follows one side of a cut, even at a node that reaches both.
-    pub fn add_absent_if_misled(&mut self, env: &Env, id: Id) -> bool {
+    /// If the listed nodes know of no holder, adds others that might, and returns whether there are any. Those are
+    /// the absent ones among them, since the table follows one side of a cut even at a node that reaches both.
+    pub fn add_others_if_misled(&mut self, env: &Env, id: Id) -> bool {
         if !self.has_majority_answered() || env.likely_route(id).is_some() {
             return false;
         }
@@ -218,7 +223,19 @@ impl Search {
         let last = env.ring.clockwise(id).nth(window).map_or(id.previous(), |peer| peer.id());
         let absent = Vec::from_iter(absent_between(env, id, last).take(window));
         absent.iter().for_each(|(peer, _)| self.add_one(env, peer.contact, peer));
-        !absent.is_empty()
+        self.add_pivots(env, id) || !absent.is_empty()
+    }
+
+    /// A span that many nodes have joined is known only to the successor of its pivot. Those of the widest spans are
+    /// the same for every key, so they are asked last.
+    fn add_pivots(&mut self, env: &Env, id: Id) -> bool {
+        let before = self.nodes.len();
+        for peer in id.pivots().filter_map(|pivot| env.ring.clockwise(pivot).next()) {
+            if self.nodes.len() < before + PIVOTS_AT_ONCE {
+                self.add_one(env, peer.contact, peer);
+            }
+        }
+        self.nodes.len() > before
     }
 
     /// Whether silence among these nodes likely means a queue, which more messages would lengthen.

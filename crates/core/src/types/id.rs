@@ -42,6 +42,11 @@ impl Id {
     pub fn is_within(self, start: Id, end: Id) -> bool {
         start.next().distance_to(self) <= start.next().distance_to(end)
     }
+
+    /// The [pivot](Span::pivot) of each span that may hold this ID and others, the narrowest first.
+    pub(crate) fn pivots(self) -> impl Iterator<Item = Id> {
+        (0..u128::BITS).map(move |level| Id((self.0 >> level | 1) << level))
+    }
 }
 
 impl fmt::Display for Id {
@@ -139,6 +144,13 @@ impl Span {
         Id(self.first.0.midpoint(self.last.0))
     }
 
+    /// The ID at which the ring, if halved again and again, first cuts this span. It is one of the
+    /// [pivots](Id::pivots) of each ID in the span, so those lead to a span whose ends are not known.
+    pub(crate) fn pivot(self) -> Id {
+        let level = (self.first.0 ^ self.last.0).checked_ilog2().unwrap_or(0);
+        Id(self.last.0 >> level << level)
+    }
+
     /// Cuts a span of more than one ID into about `parts`, at multiples of a power of two. Every node's
     /// digest index is cut at such IDs too.
     pub(crate) fn divide(self, parts: u64) -> Vec<Span> {
@@ -178,6 +190,19 @@ impl fmt::Debug for Span {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_id_in_a_span_leads_to_its_pivot() {
+        let points = [0, 1, 5, 6, 8, 9, 1 << 127, u128::MAX - 1, u128::MAX].map(Id);
+        for (at, first) in points.into_iter().enumerate() {
+            for span in points[at + 1..].iter().map(|last| Span::new(first, *last)) {
+                assert!(span.contains(span.pivot()), "{span:?}");
+                for id in points.into_iter().filter(|id| span.contains(*id)) {
+                    assert!(id.pivots().any(|pivot| pivot == span.pivot()), "{id:?} in {span:?}");
+                }
+            }
+        }
+    }
 
     #[test]
     fn an_arc_and_its_spans_hold_the_same_ids() {

@@ -96,8 +96,9 @@ impl Churner {
             }
         }
         let seed = random_contact(fleet);
+        let storm_length = options.storm_for.map_or(length, |seconds| length.min(seconds * SECOND));
         for _ in 0..options.storm {
-            turns.push(measured_from + fleet.rng.u64(..length), Turn::Join(seed));
+            turns.push(measured_from + fleet.rng.u64(..storm_length), Turn::Join(seed));
         }
         Churner {
             churn: options.churn,

@@ -68,8 +68,9 @@ impl Fleet {
             ..Settings::default()
         };
         let stride = settings.one_way_min();
-        let count =
-            if stride < STRIDE_MIN { 1 } else { (options.nodes / NODES_PER_SHARD).clamp(1, SHARDS_MAX) };
+        // Each needs a node from the start.
+        let count = ((options.nodes + options.storm) / NODES_PER_SHARD).min(options.nodes);
+        let count = if stride < STRIDE_MIN { 1 } else { count.clamp(1, SHARDS_MAX) };
         let count = options.hosts.unwrap_or(count);
         let troubled = if options.churn == super::Churn::Rough { 0.01 } else { 0.0 };
         let loss = if options.flat.is_some() { 0.0 } else { wan.loss_percent as f32 / 100.0 };

@@ -118,6 +118,9 @@ pub struct Options {
     /// Join this many nodes through one seed, spread over the measured time
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000))]
     pub storm: u32,
+    /// Spread those joins over only so much of it
+    #[arg(long, value_name = "SECONDS", requires = "storm", value_parser = value_parser!(u64).range(1..=86_400))]
+    pub storm_for: Option<u64>,
     /// Spread the nodes over this many hosts [default: a host for each node]
     #[arg(long, value_parser = value_parser!(u32).range(8..=1_000))]
     pub hosts: Option<u32>,

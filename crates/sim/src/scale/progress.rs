@@ -9,6 +9,8 @@ use crate::world::Census;
 use crate::{MS, Micros, SECOND};
 
 const KINDS_SHOWN: usize = 24;
+/// Of each shard. In a storm of joins, ranges pile up on the oldest.
+const FIRST_NODES: usize = 8;
 
 /// One shard's second, on one side of a cut.
 #[derive(Default)]
@@ -17,6 +19,8 @@ struct Tally {
     nodes: usize,
     /// By one of its nodes.
     known_peers: usize,
+    /// On any of its first nodes.
+    most_ranges: usize,
     answered: usize,
     failed: usize,
     slow: usize,
@@ -59,8 +63,11 @@ impl Progress {
         for m in 0..world.machines.len() {
             let side = &mut sides[usize::from(world.is_cut_off(world.machines[m].contact.addr))];
             side.nodes += usize::from(world.machines[m].is_running());
-            if side.known_peers == 0 {
-                side.known_peers = world.machines[m].status().map_or(0, |it| it.known_peers as usize);
+            if (side.known_peers == 0 || m < FIRST_NODES)
+                && let Some(status) = world.machines[m].status()
+            {
+                side.known_peers = side.known_peers.max(status.known_peers as usize);
+                side.most_ranges = side.most_ranges.max(status.ranges.len());
             }
         }
         for record in new {
@@ -87,13 +94,14 @@ fn describe(tallies: &[&Tally]) -> String {
         format!("{kind} {:.1} ({:.0} B)", *count as f64 / nodes, *bytes as f64 / nodes)
     });
     format!(
-        "{} answers, {} failed, {} slow; {}% busy, waits {} ms; {} known; {:.0} packets a node: {}",
+        "{} answers, {} failed, {} slow; {}% busy, waits {} ms; {} known; at most {} ranges; {:.0} packets a node: {}",
         sum(|tally| tally.answered),
         sum(|tally| tally.failed),
         sum(|tally| tally.slow),
         100 * sum(|tally| tally.busy as usize) / tallies.len() / SECOND as usize,
         sum(|tally| tally.wait as usize) / tallies.len() / MS as usize,
         sum(|tally| tally.known_peers) / tallies.len(),
+        tallies.iter().map(|tally| tally.most_ranges).max().unwrap_or(0),
         sum(|tally| tally.census.packets as usize) as f64 / nodes,
         kinds.collect::<Vec<_>>().join(", ")
     )

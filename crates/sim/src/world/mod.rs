@@ -356,7 +356,21 @@ impl World {
     /// Does nothing to a machine that is running or gone.
     pub fn start(&mut self, m: usize) {
         let config = self.config(m);
+        if self.machines[m].starts == 0 && !config.gateway && self.machines[m].disk.copy().is_empty() {
+            self.scout(m, config.clone());
+        }
         self.start_with(m, config);
+    }
+
+    /// A real newcomer first runs as a gateway, to choose its ID. This leaves on the disk what that run does.
+    fn scout(&mut self, m: usize, mut config: Config) {
+        (config.gateway, config.table_capacity, config.shared_ring) = (true, 0, None);
+        (config.me.boot, config.me.contact.key) = (Boot(!config.me.boot.0), NodeKey([u8::MAX; 32]));
+        let disk = &mut self.machines[m].disk;
+        if let Ok(mut node) = Node::new(config, disk.store(), Time(0)) {
+            node.flush(Time(0));
+            node.poll_batch().into_iter().for_each(|batch| disk.apply(&batch));
+        }
     }
 
     /// As with `--join` and an address at which nobody answers.

@@ -48,7 +48,10 @@ impl History {
         life.inherited_fence.get_or_insert_with(|| Slots::load(rows).fence_max(Span::ALL));
         life.boots.drain(..life.boots.len().saturating_sub(BOOTS_MAX));
         life.boots.push(me);
-        rows.put(Table::Meta, Meta::Life.row(), &life);
+        // No roster names a gateway. A newcomer chooses its ID as one, and the run after that is its first.
+        if !config.gateway {
+            rows.put(Table::Meta, Meta::Life.row(), &life);
+        }
         let batches = rows.get(Table::Meta, Meta::Batches.row()).unwrap_or_default();
         History {
             life,

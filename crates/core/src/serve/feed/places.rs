@@ -248,7 +248,7 @@ impl Places {
             if !trip.search.recall(env, id) || *tries % 8 == 4 {
                 trip.search.look_up(env, tag, id);
             }
-            trip.search.add_absent_if_misled(env, id);
+            trip.search.add_others_if_misled(env, id);
             trip.search
                 .canvass(env, Read::of_route(tag, id, id == span.first && orderer.is_some()), |_| true);
         }

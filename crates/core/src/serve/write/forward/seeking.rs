@@ -111,7 +111,7 @@ impl Forward {
     /// Asks the members who the orderer is. If it has been silent, that also makes them check on it.
     pub(super) fn canvass(&mut self, env: &mut Env, orderer_silent: bool) {
         let has_hint = self.search.recall(env, self.id);
-        let is_misled = !self.has_met_holder && self.search.add_absent_if_misled(env, self.id);
+        let is_misled = !self.has_met_holder && self.search.add_others_if_misled(env, self.id);
         self.canvasses += 1;
         // A lookup seldom finds more than a holder can tell, and it goes to the node that is likeliest to be swamped.
         let is_idle =

@@ -5,25 +5,28 @@ pub mod state;
 use std::time::Duration;
 
 use super::{Claim, Follower};
+use crate::placement;
 use crate::replica::env::Env;
-use crate::types::{Contact, Id, Neighbourhood, Sender, Span, Time, ms, secs};
-use crate::wire::ToElection;
+use crate::types::{Contact, Id, Neighbourhood, Sender, Span, ms, secs};
+use crate::wire::{Class, ToElection, ToMember};
 
 const LOOKUP_INTERVAL: Duration = ms(700);
 const NEIGHBOURHOOD_LIFE: Duration = secs(2);
 
 /// In a ring with crowds, a busy key's successor may be too swamped to answer until the roster has been mended.
+/// And on a full line, lookups wait behind the very work that they would end.
 fn listed_neighbourhood(env: &Env, at: Id) -> Option<Neighbourhood> {
     let has_crowds = env.ring.listed_peer_count() >= env.cx.config.tuning.crowded_ring_min;
+    let is_line_full = !env.cx.budget.has_room(Class::Background);
     let is_current = |it: &Neighbourhood| env.ring.is_watching(it.successors[0].id(), env.cx.now);
-    env.ring.guess(env.cx, at).filter(|it| has_crowds && is_current(it))
+    env.ring.guess(env.cx, at).filter(|it| (has_crowds || is_line_full) && is_current(it))
 }
 
 impl Claim {
-    /// The neighbourhood of the span's middle, so that a wide span halves with each split.
+    /// The neighbourhood of the span's pivot, so that a wide span halves with each split, and entry nodes know where to ask.
     pub fn neighbourhood(&mut self, env: &mut Env) -> Option<Neighbourhood> {
         // A founder seals the whole ring at once: a copy of its disk then has all of the lineage or none.
-        let at = if env.archive.lineage().is_some() { self.span.middle() } else { env.cx.me.id() };
+        let at = if env.archive.lineage().is_some() { self.span.pivot() } else { env.cx.me.id() };
         if let Some(own) = env.ring.own_neighbourhood(env.cx, at) {
             return Some(own);
         }
@@ -36,18 +39,25 @@ impl Claim {
             (bearings.lookup, bearings.lookup_at) = (Some(tag), env.cx.wake_after(LOOKUP_INTERVAL));
             env.ring.lookup(env.cx, tag, at, false);
         }
-        let is_good = |(found, when): &&(Neighbourhood, Time)| {
-            env.cx.now - *when < NEIGHBOURHOOD_LIFE && found.covers(at)
-        };
-        let found = bearings.neighbourhood.as_ref().filter(is_good).map(|(found, _)| found.clone());
         let is_overdue = bearings.lookup.is_some() && env.cx.now - bearings.lookup_at > LOOKUP_INTERVAL;
-        found.or_else(|| is_overdue.then(|| listed_neighbourhood(env, at)).flatten())
+        if is_overdue
+            && self.recent_neighbourhood(env, at, LOOKUP_INTERVAL).is_none()
+            && let Some(listed) = listed_neighbourhood(env, at)
+        {
+            self.take_neighbourhood(env, listed);
+        }
+        self.recent_neighbourhood(env, at, NEIGHBOURHOOD_LIFE).cloned()
+    }
+
+    fn recent_neighbourhood(&self, env: &Env, at: Id, age_max: Duration) -> Option<&Neighbourhood> {
+        let (found, when) = self.bearings.neighbourhood.as_ref()?;
+        (env.cx.now - *when < age_max && found.covers(at)).then_some(found)
     }
 
     /// The successor and its neighbourhood, if it is a member that will tell of any change (`election/lookout.rs`).
     fn lookout(&self, env: &Env) -> Option<(&Follower, &Neighbourhood)> {
         let (found, _) =
-            self.bearings.neighbourhood.as_ref().filter(|(it, _)| it.covers(self.span.middle()))?;
+            self.bearings.neighbourhood.as_ref().filter(|(it, _)| it.covers(self.span.pivot()))?;
         let successor = &found.successors[0];
         let follower = self.follower_of(successor).filter(|it| it.peer.boot == successor.boot)?;
         let is_there = !follower.is_silent(env) && env.ring.dead_since(successor.id()).is_none();
@@ -57,7 +67,7 @@ impl Claim {
     /// It goes with each beat.
     pub fn remind_lookout(&self, env: &mut Env, to: &Contact) {
         if let Some((_, found)) = self.lookout(env).filter(|(it, _)| it.peer.id() == to.id()) {
-            let (at, ballot) = (self.span.middle(), self.ballot);
+            let (at, ballot) = (self.span.pivot(), self.ballot);
             env.cx.send(to, ToElection::SteersBy { at, ballot, print: found.print() });
         }
     }
@@ -73,7 +83,10 @@ impl Claim {
 
     pub fn handle_found(&mut self, env: &mut Env, found: Option<Neighbourhood>) {
         self.bearings.lookup = None;
-        let Some(found) = found else { return };
+        found.into_iter().for_each(|found| self.take_neighbourhood(env, found));
+    }
+
+    fn take_neighbourhood(&mut self, env: &mut Env, found: Neighbourhood) {
         // Requests come to the ring successor, which must know where to send them.
         if let Some(successor) =
             found.successors.first().filter(|peer| self.roster.seat_of(peer.id()).is_none())
@@ -90,15 +103,48 @@ impl Claim {
         }
     }
 
-    /// The claim's parts, if it reaches over more than one node's range.
-    pub fn split(&self, env: &Env, around: &Neighbourhood) -> Option<Vec<Claim>> {
-        let inner = self.span.part_in(around, self.span.middle())?;
+    /// The claim's parts, if it reaches over more than one node's range and has arrived among those nodes.
+    ///
+    /// Until then it moves whole. Else a burst of joins would leave its old members a piece to hand over for each newcomer.
+    pub fn split(&mut self, env: &mut Env, around: &Neighbourhood) -> Option<Vec<Claim>> {
+        let inner = self.span.part_in(around, self.span.pivot())?;
+        if inner == self.span || env.archive.lineage().is_none() {
+            self.bearings.far_seats.clear();
+            return None;
+        }
+        let has_arrived = self.has_arrived(env, around);
+        let can_go_no_further = self.bearings.is_at_rest || self.bearings.short_of_room_since.is_some();
         let part = |span: Span| {
             let mut part = self.restricted(span);
             part.bearings.merge_at = env.cx.now + secs(1);
+            part.bearings.far_seats.clear();
             part
         };
         let parts = || self.span.without(inner).chain([inner]).map(part).collect();
-        (inner != self.span && env.archive.lineage().is_some()).then(parts)
+        (has_arrived || can_go_no_further).then(parts)
+    }
+
+    /// Whether all members are near the span, and the far ones that have lost their seats have been retired. They would
+    /// otherwise have to find each of its parts, and ask.
+    fn has_arrived(&mut self, env: &mut Env, around: &Neighbourhood) -> bool {
+        let is_ring_small = around.successors.len() <= placement::window(env.cx.config.replicas.into());
+        let from_pivot = |id: Id| self.span.pivot().distance_to(id);
+        // The margin is for a region's return, which leaves ranges near enough to be split where they are.
+        let reach = around.successors.last().map_or(0, |last| from_pivot(last.id()));
+        let is_near = |id: Id| {
+            is_ring_small || self.span.contains(id) || from_pivot(id) <= reach.saturating_add(reach / 2)
+        };
+        let mut far_seats = Vec::from_iter(self.followers.iter().map(|it| it.peer.contact));
+        far_seats.retain(|seat| !is_near(seat.id()));
+        for former in self.bearings.far_seats.iter().filter(|it| self.roster.seat_of(it.id()).is_none()) {
+            match self.is_proven(env) {
+                true => {
+                    env.cx.send(former, ToMember::Retire { span: self.span, roster: self.roster.clone() })
+                }
+                false => far_seats.push(*former),
+            }
+        }
+        self.bearings.far_seats = far_seats;
+        self.bearings.far_seats.is_empty()
     }
 }

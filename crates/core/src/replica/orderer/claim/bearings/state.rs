@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::types::{Id, Neighbourhood, Peer, Position, Time, ms, secs};
+use crate::types::{Contact, Id, Neighbourhood, Peer, Position, Time, ms, secs};
 
 const STEADY_TIME: Duration = secs(6);
 const ASKING_GAP_MAX: Duration = secs(600);
@@ -47,6 +47,8 @@ pub struct Bearings {
     pub best: (u64, Time),
     /// Those that the best holders were last chosen from.
     pub candidates: Vec<Peer>,
+    /// While it waits to be split: the members that are far from it, and those that were and have yet to be retired.
+    pub far_seats: Vec<Contact>,
     pub reboot: Option<Reboot>,
     /// A hash of the circumstances in which full nodes were last asked, since when they stand, and when to ask again.
     asking: (u64, Time, Time),
@@ -70,6 +72,7 @@ impl Bearings {
             short_of_room_since: None,
             best: (0, now),
             candidates: Vec::new(),
+            far_seats: Vec::new(),
             reboot: None,
             asking: (0, now, now),
         }
@@ -81,6 +84,7 @@ impl Bearings {
         (self.neighbourhood, self.is_ring_short_of_hosts, self.best) =
             (old.neighbourhood.clone(), old.is_ring_short_of_hosts, old.best);
         self.candidates.clone_from(&old.candidates);
+        self.far_seats.clone_from(&old.far_seats);
     }
 
     /// Whether these have been the best holders for so long that it is not just some node's restart, nor one step

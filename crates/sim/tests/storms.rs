@@ -1,0 +1,77 @@
+//! Many nodes join or restart at once, and the few that hold the records must not be given work for each.
+
+use std::collections::BTreeSet;
+
+use ringkeep_core::wire::ToTransfer;
+use ringkeep_core::{Intake, Message};
+use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
+
+/// A ring of three, and a fourth node that holds nothing. No question about a range reaches the three.
+fn ring_with_a_seatless_node() -> Checked<(Ring, usize)> {
+    let mut ring = Ring::formed(0, Settings::default(), 0..3)?;
+    let newcomer = ring.join();
+    ring.world.set_intake(newcomer, Intake::Full);
+    ring.world.screen(0..3, is!(Member(Read(_))));
+    Ok((ring, newcomer))
+}
+
+#[test]
+fn a_newcomer_that_waits_for_a_seat_does_not_ask_about_earlier_runs() -> Checked {
+    let (mut ring, _) = ring_with_a_seatless_node()?;
+    ring.run_for(20 * SECOND)?;
+    assert_eq!(ring.world.lift_snares().len(), 0);
+    ring.finish()
+}
+
+#[test]
+fn a_restarted_node_asks_ever_more_rarely_whether_it_has_a_seat() -> Checked {
+    let (mut ring, newcomer) = ring_with_a_seatless_node()?;
+    ring.run_for(2 * SECOND)?;
+    ring.world.crash(newcomer);
+    ring.world.start(newcomer);
+    ring.world.set_intake(newcomer, Intake::Full);
+    ring.introduce(newcomer);
+    let mut questions_in = |seconds| {
+        ring.run_for(seconds * SECOND)?;
+        let count = ring.world.lift_snares().len();
+        ring.world.screen(0..3, is!(Member(Read(_))));
+        Checked::Ok(count)
+    };
+    let (at_first, _, later) = (questions_in(10)?, questions_in(20)?, questions_in(16)?);
+    assert!(
+        0 < later && later < at_first / 2,
+        "{at_first} questions in the first 10 s, and {later} in 16 s later"
+    );
+    ring.world.lift_snares();
+    ring.finish()
+}
+
+#[test]
+fn ranges_that_wait_to_be_handed_over_stay_few_and_are_found() -> Checked {
+    const JOINS: usize = 150;
+    let mut ring = Ring::formed(0, Settings { table_capacity: 1000, ..Settings::default() }, 0..3)?;
+    ring.fill(30)?;
+    let hold_copies_back = |ring: &mut Ring| ring.world.snare(3..3 + JOINS, is!(Transfer(Fill(_))));
+    hold_copies_back(&mut ring);
+    for _ in 0..JOINS {
+        ring.join();
+        ring.run_for(20 * MS)?;
+    }
+    ring.run_for(10 * SECOND)?;
+    ring.world.lift_snares();
+    hold_copies_back(&mut ring);
+
+    let mut requests = Vec::new();
+    for (key, entry) in (0..30).map(|n| format!("k{n}")).zip((3..).step_by(5)) {
+        requests.extend([ring.begin_get(entry, &key), ring.begin_write(entry + 1, &key, true)]);
+    }
+    assert_eq!(ring.wait_for(&requests)?.into_iter().find_map(Result::err), None);
+    ring.run_for(2 * SECOND)?;
+    let span_of = |message: &Message| match message {
+        Message::Transfer(ToTransfer::Fill(fill)) => fill.route.span.first,
+        other => panic!("{other:?}"),
+    };
+    let waiting = BTreeSet::from_iter(ring.world.lift_snares().iter().map(|it| span_of(it.message())));
+    assert!(waiting.len() < JOINS / 3, "{} ranges wait", waiting.len());
+    ring.finish()
+}
