@@ -222,6 +222,17 @@ def test_a_batch_turns_from_a_node_that_may_not_write(small_ring: Ring, key: str
         assert Client([relay.url, small_ring.nodes[1].url]).increment_many([Increment(key)]) == [1]
 
 
+def test_a_page_may_take_as_long_as_a_sound_node_gives_it(node: Node, key: str) -> None:
+    def dawdle(request: Passing) -> Reply:
+        reply = request.forward()
+        time.sleep(3.2 * (request.method == "POST"))
+        return reply
+
+    with Relay(node, dawdle) as relay:
+        client = Client(relay.url, patience=0)
+        assert (client.changes(prefix=key).changes, list(client.scan(key))) == ([], [])
+
+
 def test_with_no_patience_calls_still_leave_a_dead_node(node: Node, key: str) -> None:
     client = Client([Node(free_ports(1)).url, node.url], patience=0)
     with pytest.raises(UnavailableError):

@@ -249,6 +249,31 @@ def walk(page: Page, button: str, output: str) -> str:
     return page.locator(output).inner_text()
 
 
+def test_a_lost_member_is_named_in_a_trace_and_its_findings_go_when_they_are_old(
+    page: Page, tmp_path: Path
+) -> None:
+    with dev_ring(tmp_path, 3, 3) as ring:
+        ring.wait_until_sound(3)
+        page.goto(ring.nodes[0].url)
+        os.kill(ring.pids()[2], signal.SIGKILL)
+        wait_for(lambda: len(ring.nodes[0].http("GET", "/v1/locate/k").json["replicas"]) == 2, "the loss")
+        trace(page, "k")
+        expect(page.locator("#traced tr", has_text="No answer")).to_contain_text("host2")
+        expect(page.locator("#traced")).to_contain_text("Waiting for more hosts")
+
+        dots = page.locator("#ring .bad")
+        assert "problem" in walk(page, "Check every node", "#checked")
+        assert dots.count() > 0
+        page.route("**/v1/check", lambda route: route.abort())
+        assert "That failed" in walk(page, "Check every node", "#checked")
+        assert dots.count() == 0
+
+        page.unroute("**/v1/check")
+        walk(page, "Check every node", "#checked")
+        page.locator("#sum-up").click()
+        expect(page.locator("#checked-age")).to_contain_text("out of date")
+
+
 def test_an_outage_of_a_large_ring_is_named_by_a_gateway_beside_it_and_changes_no_count(
     page: Page, tmp_path: Path
 ) -> None:

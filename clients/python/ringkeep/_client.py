@@ -23,6 +23,8 @@ from ._writes import Delete, EditSet, Increment, Put, SetEdited
 KEY_LEN_MAX = 1024
 VALUE_LEN_MAX = 1 << 20
 MAX_AGE_MAX = 86_400
+# A node may go on filling a page for about so long.
+PAGE_TIME = 4.5
 VERSION = re.compile(r"[0-9a-f]+")
 TOKEN = re.compile(r"[!-~]+")
 
@@ -161,7 +163,7 @@ class Client:
         """Each record that exists throughout, in ID order. Any prefix costs a read of the whole ring."""
         query = {"prefix": pack(prefix), "values": values}
         while True:
-            page = Call(self._nodes).answer(Request("POST", "/v1/list", encode(query))).json()
+            page = Call(self._nodes).answer(Request("POST", "/v1/list", encode(query), hold=PAGE_TIME)).json()
             yield from (Record(unpack(it["key"]), it["version"], content_in(it)) for it in page["records"])
             if page["next"] is None:
                 return

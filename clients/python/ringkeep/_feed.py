@@ -19,6 +19,8 @@ log = logging.getLogger("ringkeep")
 
 PATH = "/v1/changes"
 FOLLOW_WAIT = 10.0
+# A large ring takes so long to show that nothing is new.
+LAP_TIME = 3.5
 # A node that lagged is tried again after so long, if the others lag too.
 LAG_MEMORY = 15.0
 
@@ -68,7 +70,7 @@ def _change(item: dict[str, Any]) -> Change:
 
 
 def read(call: Call, query: dict[str, Any]) -> Changes:
-    request = Request("POST", PATH, encode(query), hold=query["wait"])
+    request = Request("POST", PATH, encode(query), hold=query["wait"] + LAP_TIME)
     page = call.answer(request).json()
     reread, lagging = ([Span(it["first"], it["last"]) for it in page[name]] for name in ("reread", "lagging"))
     return Changes(reread, list(map(_change, page["changes"])), page["cursor"], lagging, page["caught_up"])

@@ -42,7 +42,7 @@ class Request:
     query: tuple[str, ...] = ()
     is_write: bool = False
     hold: float = 0
-    """How long the node is asked to keep the request waiting."""
+    """How long a sound node may keep the request waiting."""
     max_age: int = 0
     """The checksum leaves it out, and the receipt repeats it."""
 

@@ -370,8 +370,15 @@ byId("trace").addEventListener("submit", (event) =>
 byId("key").addEventListener("input", () => {
   if (typedIn("key") === "") endTrace();
 });
-offerWalk("check", "checked", async () => changeScene({ findings: await check() }));
-offerWalk("sum-up", "summed", sumUp);
+offerWalk("check", "checked", async () => {
+  changeScene({ findings: [] });
+  changeScene({ findings: await check() });
+});
+offerWalk("sum-up", "summed", async () => {
+  await sumUp();
+  // A far range may have mended with no sign in this node's status.
+  if (scene?.findings.length) byId("checked").classList.add("stale");
+});
 byId("ring").addEventListener("click", (event) => changeScene({ focus: idUnder(event) }));
 for (const [button, step] of Object.entries({ back: -1, on: 1 })) {
   byId(button).addEventListener("click", () => scene && changeScene({ focus: idBeside(scene, step) }));

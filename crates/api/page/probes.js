@@ -1,7 +1,7 @@
 // What the page asks of the ring only when told to: a key's trace, the check and the summary.
 
 import { getJson, Refused, reason, request } from "./api.js";
-import { isWithin, tooFewHosts } from "./copies.js";
+import { awaitsHost, isWithin, tooFewHosts } from "./copies.js";
 import {
   cell,
   count,
@@ -40,13 +40,14 @@ async function askReplica(peer, { key_id }) {
 }
 
 /** @type {(replica: Replica, located: Located) => HTMLElement} */
-function replicaRow({ peer, status, range }, { owner }) {
+function replicaRow({ peer, status, range }, { owner, replicas }) {
+  const phase = range && (awaitsHost(range, replicas.length) ? "founding" : range.phase);
   return html(
     "tr",
     "",
     cell(hostChip(peer), html("span", "mark", peer.id === owner.id ? "owner" : "")),
     cell(html("code", "", shortId(peer.id))),
-    cell(range ? phaseBadge(range.phase) : html("span", "badge bad", status ? "No copy yet" : "No answer")),
+    cell(phase ? phaseBadge(phase) : html("span", "badge bad", status ? "No copy yet" : "No answer")),
     numberCell(range ? counted(range.keys, "record") : ""),
     html("td", "number", html("code", "faint", range ? `digest ${shortId(range.digest)}` : "")),
   );
@@ -79,7 +80,13 @@ export async function trace(key) {
     const [located, byFingers] = await Promise.all(
       ["", "?route=fingers"].map((query) => getJson(`/v1/locate/${path}${query}`, 2 * REPLICA_WAIT_MS)),
     );
-    const replicas = await Promise.all(located.replicas.map((peer) => askReplica(peer, located)));
+    /** @param {Peer[]} peers */
+    const ask = (peers) => Promise.all(peers.map((peer) => askReplica(peer, located)));
+    const due = await ask(located.replicas);
+    // The ring no longer calls for a dead member, but the range may be waiting for it.
+    const seated = new Map(due.flatMap(({ range }) => range?.members ?? []).map((peer) => [peer.id, peer]));
+    for (const { id } of located.replicas) seated.delete(id);
+    const replicas = [...due, ...(await ask([...seated.values()]))];
     const [held, rows] = [await presence(path, replicas), replicas.map((it) => replicaRow(it, located))];
     const hops = `${counted(located.hops, "hop")}, and by fingers alone in ${counted(byFingers.hops, "hop")}`;
     const parts = [

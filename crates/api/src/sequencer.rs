@@ -228,7 +228,8 @@ impl Sequencer {
 
     /// Whether a request for a new key would start at once.
     pub fn has_room(&self) -> bool {
-        self.unanswered - self.stuck < self.window()
+        // A call whose get was overtaken, and answered by a later read, may still be stuck.
+        self.unanswered.saturating_sub(self.stuck) < self.window()
             && self.write_window.may_take_more(self.writing_bytes, self.waiting_bytes)
     }
 

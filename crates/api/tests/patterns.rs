@@ -6,12 +6,32 @@ mod common;
 use std::cell::Cell;
 
 use common::{exchange, start};
-use ringkeep_core::Id;
+use futures_util::future::join_all;
+use ringkeep_core::{Boot, Id, Members, Record, RecordKind, Response, Version};
 
 /// The time that this thread has run for, in nanoseconds. A crowded machine does not stretch it.
 fn run_time() -> u64 {
     let account = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
     account.split(' ').next().unwrap().parse().unwrap()
+}
+
+/// Asserts that another client never waits for a quarter of the work.
+async fn in_turns<T>(work: impl Future<Output = T>) -> T {
+    let (began, longest_turn) = (run_time(), Cell::new(0));
+    let other_client = async {
+        loop {
+            let before = run_time();
+            tokio::task::yield_now().await;
+            longest_turn.set(longest_turn.get().max(run_time() - before));
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        result = other_client => result,
+        result = work => result,
+    };
+    assert!(longest_turn.get() < (run_time() - began) / 4);
+    result
 }
 
 #[tokio::test]
@@ -21,14 +41,6 @@ async fn a_costly_pattern_takes_turns_with_other_clients_and_lists_every_key() {
     let keys =
         (0..).map(|number| format!("{number:a<999}b")).filter(|key| Id::of_key(key.as_bytes()).0 >> 123 == 0);
     keys.take(900).for_each(|key| _ = ports.archive.lock().unwrap().put(key, ""));
-    let (began, longest_turn) = (run_time(), Cell::new(0));
-    let other_client = async {
-        loop {
-            let before = run_time();
-            tokio::task::yield_now().await;
-            longest_turn.set(longest_turn.get().max(run_time() - before));
-        }
-    };
     let scan = async {
         let (mut cursor, mut listed) = (None, 0);
         while cursor.as_deref() != Some("0") {
@@ -40,9 +52,24 @@ async fn a_costly_pattern_takes_turns_with_other_clients_and_lists_every_key() {
         }
         listed
     };
-    tokio::select! {
-        listed = scan => assert_eq!(listed, 900),
-        () = other_client => {}
+    assert_eq!(in_turns(scan).await, 900);
+}
+
+#[tokio::test]
+async fn many_connections_take_turns_with_their_questions_about_one_set() {
+    let ports = start(&[]);
+    let names = Vec::from_iter((0..500).map(|number| format!("{number:a<999}")));
+    let mut set = Record::new("stuck".into(), "".into(), Version { boot: Boot(1), serial: 1 });
+    (set.value, set.kind) = (Members::new(names.iter().map(String::as_bytes)).0, RecordKind::Set);
+    let line = format!("SSCAN stuck 0 MATCH *{}b\r\n", "a".repeat(20));
+    let clients = Vec::from_iter((0..20).map(|_| tokio::spawn(exchange(ports.resp, line.clone()))));
+    while ports.archive.lock().unwrap().stuck.len() < clients.len() {
+        tokio::task::yield_now().await;
     }
-    assert!(longest_turn.get() < (run_time() - began) / 4);
+    for call in ports.archive.lock().unwrap().stuck.drain(..) {
+        call.send(Ok(Response::Value(Some(set.clone()))));
+    }
+    for reply in in_turns(join_all(clients)).await {
+        assert_eq!(reply.unwrap(), "*2\r\n$1\r\n0\r\n*0\r\n");
+    }
 }

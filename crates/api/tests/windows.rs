@@ -6,7 +6,8 @@ mod common;
 use std::time::{Duration, Instant};
 
 use common::{exchange, start};
-use tokio::io::AsyncWriteExt;
+use ringkeep_core::{Boot, Record, Response, Version};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::sleep;
 
 #[tokio::test]
@@ -43,4 +44,37 @@ async fn a_long_write_that_is_stuck_stops_no_later_write() {
         sleep(Duration::from_millis(10)).await;
     }
     assert!(!ports.archive.lock().unwrap().stuck[0].is_closed());
+}
+
+#[tokio::test]
+async fn an_overtaken_get_that_never_ends_stops_no_later_command() {
+    let ports = start(&[]);
+    let mut stream = BufReader::new(tokio::net::TcpStream::connect(ports.resp).await.unwrap());
+    let next_call = async || loop {
+        if let Some(call) = ports.archive.lock().unwrap().stuck.pop() {
+            return call;
+        }
+        sleep(Duration::from_millis(1)).await;
+    };
+    let found = |serial| {
+        let record = Record::new("stuck".into(), "v".into(), Version { boot: Boot(1), serial });
+        Ok(Response::Value(Some(record)))
+    };
+    let mut calls = Vec::new();
+    for _ in 0..3 {
+        stream.write_all(b"STRLEN stuck\r\n").await.unwrap();
+        calls.push(next_call().await);
+    }
+    let [first, second, third] = calls.try_into().unwrap();
+    second.send(found(1));
+    first.send(found(2));
+    next_call().await.send(found(2));
+    sleep(Duration::from_millis(800)).await;
+
+    stream.write_all(b"PING\r\n").await.unwrap();
+    let mut replies = String::new();
+    for _ in 0..4 {
+        stream.read_line(&mut replies).await.unwrap();
+    }
+    assert_eq!((&*replies, third.is_closed()), (":1\r\n:1\r\n:1\r\n+PONG\r\n", false));
 }

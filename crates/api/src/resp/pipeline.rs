@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ringkeep_core::{Condition, Failure, Request, VALUE_LEN_MAX};
+use ringkeep_core::{Answer, Condition, Failure, Request, VALUE_LEN_MAX};
 use ringkeep_node::Moment;
 
 use super::gathering::Gathering;
@@ -16,7 +16,7 @@ use super::reply::{Dialect, Reply, Shape};
 use super::sets::Question;
 use crate::memory::{Lease, Pool};
 use crate::permit::Permit;
-use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
+use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer, Tag};
 use crate::service::{Service, value_bytes};
 use smallvec::smallvec;
 
@@ -27,7 +27,7 @@ const SLOTS_KEPT: usize = 8;
 /// What is left of a key's bookkeeping once it has its answer: its place in the reply, and in the sequencer's tables.
 const ANSWERED_BYTES: usize = 256;
 /// Once a connection has gone through so much of sets, the thread that serves every client turns to the others.
-const TURN_SET_BYTES: usize = 64 << 10;
+const TURN_SET_STEPS: usize = 64 << 10;
 
 enum Progress {
     Gathering(Gathering),
@@ -67,7 +67,9 @@ pub(super) struct Pipeline {
     /// A `GET` that has the pipeline to itself, and so may be read again, with its arrival.
     lone_get: Option<(Request, Moment)>,
     /// In this turn.
-    set_bytes: usize,
+    set_steps: usize,
+    /// An answer whose question would take more than is left of the turn. It is the first of the next.
+    put_off: Option<(Tag, Answer)>,
 }
 
 impl Pipeline {
@@ -82,16 +84,17 @@ impl Pipeline {
             pool,
             lease,
             lone_get: None,
-            set_bytes: 0,
+            set_steps: 0,
+            put_off: None,
         }
     }
 
     pub fn begin_turn(&mut self) {
-        self.set_bytes = 0;
+        self.set_steps = 0;
     }
 
     pub fn has_had_its_turn(&self) -> bool {
-        self.set_bytes >= TURN_SET_BYTES
+        self.put_off.is_some()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -165,16 +168,32 @@ impl Pipeline {
         });
     }
 
+    /// Many connections' gets of one set end together, so each waits for its turn before a long answer, and not after it.
+    fn next_answer(&mut self, cx: &mut Context<'_>) -> Option<(Tag, Answer)> {
+        let has_waited = self.put_off.is_some();
+        let (tag, answer) = self.put_off.take().or_else(|| match self.sequencer.poll_answer(cx) {
+            Poll::Ready(next) => next,
+            Poll::Pending => None,
+        })?;
+        if let Progress::Gathering(Gathering { question: Some(question), .. }) =
+            &self.slots[(tag.0 - self.first) as usize].progress
+        {
+            self.set_steps += question.steps(value_bytes(&answer));
+            if self.set_steps > TURN_SET_STEPS && !has_waited {
+                self.put_off = Some((tag, answer));
+                return None;
+            }
+        }
+        Some((tag, answer))
+    }
+
     /// Starts what can start, and encodes the replies whose turn has come. Returns whether anything ended.
     pub fn advance(&mut self, cx: &mut Context<'_>, out: &mut Output, resender: Option<Unpushed>) -> bool {
         let mut moved = false;
-        while !self.has_had_its_turn()
-            && let Poll::Ready(Some(((number, place), answer))) = self.sequencer.poll_answer(cx)
-        {
+        while let Some(((number, place), answer)) = self.next_answer(cx) {
             moved = true;
             let slot = &mut self.slots[(number - self.first) as usize];
             let Progress::Gathering(gathering) = &mut slot.progress else { continue };
-            self.set_bytes += gathering.question.as_ref().map_or(0, |_| value_bytes(&answer));
             slot.bytes -= BOOKKEEPING_BYTES - ANSWERED_BYTES;
             self.held_bytes -= BOOKKEEPING_BYTES - ANSWERED_BYTES;
             let mut part = gathering.part(answer);

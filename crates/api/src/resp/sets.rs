@@ -68,6 +68,15 @@ impl Question {
         }
     }
 
+    /// The most that its reply takes, for a set of so many bytes.
+    pub fn steps(&self, set_len: usize) -> usize {
+        match self {
+            Question::Count => 0,
+            Question::Scan { pattern: Some(pattern) } => set_len * pattern.len(),
+            _ => set_len,
+        }
+    }
+
     pub fn reply(&self, answer: Answer) -> Result<Reply, Failure> {
         let value = match expect::<Option<Record>>(answer)? {
             Some(record) if !record.is_set() => return Ok(Misfit::IsPlain.into()),
@@ -78,7 +87,7 @@ impl Question {
             Question::Members => Reply::members(members, true),
             Question::Count => Reply::Integer(Members::count_in(&value) as i64),
             Question::Has(member) => Reply::Integer(members.any(|it| it == member).into()),
-            Question::Scan { .. } if self.held_len() * value.len() > MATCH_STEPS_MAX => {
+            Question::Scan { .. } if self.steps(value.len()) > MATCH_STEPS_MAX => {
                 Reply::error("LIMIT the pattern is too long for so large a set")
             }
             Question::Scan { pattern } => {
