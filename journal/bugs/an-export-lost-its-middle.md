@@ -14,6 +14,8 @@
 | The digits inside the last line's braces, where 0.5.0 would skip them | `--key-field` would store them in that record's value. |
 | Missing parts by the gap between IDs alone | `cat part-*` gives 1, 10, 11, 2, which is in no order. |
 
+An independent test of this fix joined parts 1, 2, 2 and 4, which passed: a repeated part was taken for one with no sum. Sums are now counted apart, and the parts must cover the ring, whatever their sizes.
+
 **Cost.** 129 bytes an export, and a hash of each line. An export that is edited on its way needs `--ignore-manifest`. Release 0.5.0 takes the new mark for a cut, if it has no manifest.
 An export that 0.5.0 began and this release finishes has the old mark.
 

@@ -16,7 +16,9 @@
 | A key | The next save put the private key back on the disk that it had been moved off. | The target is replaced. |
 
 To refuse a linked store at the start would be less code. But such nodes work today, and an unattended upgrade would stop them.
-The cost of following it: a node that can't write beside the target stays down after damage until it can, where it used to fill the small disk.
+
+The first fix always worked beside the target. An independent test of it made the folder above read-only, as `sudo mv` or a unit's `ReadWritePaths` does. That node lost its reserve unannounced, and stayed down after damage, where 0.5.0 had mended itself.
+So the node now first asks whether the target can be renamed. If not, it does as 0.5.0 did, but warns, and keeps the link to the damaged store (`a_link_stands_for_a_store_that_cannot_be_renamed`).
 
 **Hard links** are left as they are. A second name, as `cp -al` makes, is a backup, and those are out of an erasure's reach.
 Erasing in place would reach them, and need no room. But a crash or a reader could then meet half a value, which `revert` would put back.

@@ -69,6 +69,9 @@ pub struct Changes {
     /// Deletions up to this time, in RFC 3339, may be forgotten, and so left out of a `reread`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub forgotten_until: Option<String>,
+    /// In RFC 3339, by the clocks that date changes, to within a few seconds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub now: Option<String>,
     /// But for what lags, the follower now has every change that was acknowledged before its last request without
     /// `continues`. A busy ring may never give an empty reply, but it comes to say this.
     pub caught_up: bool,

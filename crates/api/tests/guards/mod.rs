@@ -33,6 +33,7 @@ fn changes(records: Vec<Record>) -> Response {
         replaced: Vec::new(),
         reread: Vec::new(),
         forgotten_until: Tick(0),
+        now: None,
         lagging: Vec::new(),
         is_caught_up: true,
         cursor: Cursor { lineage: Lineage(1), serial: 1, steps: vec![(Id::MIN, Since::Now)] },

@@ -298,9 +298,11 @@ fn joined_parts_are_named_if_one_is_missing_in_whatever_order_they_come() {
     let parts = [1, 2, 3].map(|it| shell.run(&format!("export --part {it}/3")).exits(0).text());
     let join = |numbers: &[usize]| String::from_iter(numbers.iter().map(|it| &*parts[it - 1]));
     run_piped(&shell, "import", join(&[3, 1, 2])).exits(0);
-    for (numbers, missing) in [([2, 3], "1/3"), ([3, 1], "2/3")] {
-        run_piped(&shell, "import", join(&numbers)).exits(4).says(missing);
+    for (numbers, missing) in [(&[2, 3][..], "1/3"), (&[3, 1], "2/3"), (&[1, 2, 2], "3/3")] {
+        run_piped(&shell, "import", join(numbers)).exits(4).says(missing);
     }
+    let sixths = [1, 2].map(|it| shell.run(&format!("export --part {it}/6")).exits(0).text());
+    run_piped(&shell, "import", join(&[3, 2]) + &sixths.concat()).exits(0);
     // As an earlier release wrote them.
     run_piped(&shell, "import", crate::shell::unmarked(&join(&[1, 3]))).exits(4).says("parts are missing");
 }

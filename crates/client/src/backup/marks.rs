@@ -41,7 +41,8 @@ impl LineSum {
     fn read(spelt: &[u8]) -> Option<(LineSum, Part)> {
         let digits = spelt.strip_prefix(b" ").filter(|it| it.len() == u128::BITS as usize)?;
         let bits = digits.iter().fold(0, |bits: u128, digit| bits << 1 | u128::from(*digit == DIGITS[1]));
-        Some((LineSum((bits >> 64) as u64), Part { number: (bits >> 32) as u32, of: bits as u32 }))
+        let part = Part { number: (bits >> 32) as u32, of: bits as u32 };
+        (1..=part.of).contains(&part.number).then_some((LineSum((bits >> 64) as u64), part))
     }
 }
 
@@ -50,6 +51,8 @@ impl LineSum {
 pub struct Marks {
     opening: u64,
     closing: u64,
+    /// How many of those spelt one.
+    sums: u64,
     lines: u64,
     /// Of the lines since the last opening mark, of all lines, and of what the closing marks say.
     since_opening: LineSum,
@@ -87,6 +90,7 @@ impl Marks {
         let said = LineSum::read(spelt);
         self.closing += u64::from(said.is_some() || spelt.is_empty());
         if let Some((sum, part)) = said {
+            self.sums += 1;
             self.has_mismatch |= sum != self.since_opening;
             self.expected = self.expected.plus(sum);
             self.parts.insert((part.of, part.number));
@@ -95,19 +99,28 @@ impl Marks {
 
     /// Whether every export among them said what its lines are.
     pub fn have_sums(&self) -> bool {
-        self.closing > 0 && self.parts.len() as u64 == self.closing
+        self.closing > 0 && self.sums == self.closing
     }
 
-    /// One part is often taken alone, but several are meant to be all.
+    /// One part is often taken alone, but several are meant to cover the ring.
     fn missing_part(&self) -> Option<Part> {
-        if !self.have_sums() || self.lines < PART_LINES_MIN * self.closing {
+        if !self.have_sums() || self.closing < 2 || self.lines < PART_LINES_MIN * self.closing {
             return None;
         }
-        Vec::from_iter(&self.parts).chunk_by(|one, next| one.0 == next.0).find_map(|series| {
-            let [(of, _), _, ..] = series else { return None };
-            let number = (1..=*of).find(|number| !self.parts.contains(&(*of, *number)))?;
-            Some(Part { number, of: *of })
-        })
+        // Places on the ring, as fractions.
+        let order = |(one, of): (u32, u32), (other, of_other): (u32, u32)| {
+            (u64::from(one) * u64::from(of_other)).cmp(&(u64::from(other) * u64::from(of)))
+        };
+        let mut parts =
+            Vec::from_iter(self.parts.iter().map(|&(of, number)| [(number - 1, of), (number, of)]));
+        parts.sort_by(|one, other| order(one[0], other[0]));
+        let mut reached = (0, parts.first()?[0].1);
+        for [start, end] in parts {
+            if order(start, reached).is_le() && order(end, reached).is_gt() {
+                reached = end;
+            }
+        }
+        (reached.0 < reached.1).then(|| Part { number: reached.0 + 1, of: reached.1 })
     }
 
     /// What is wrong with input that has ended after these.

@@ -100,6 +100,7 @@ struct News {
     forgotten_until: SystemTime,
     is_lagging: bool,
     end: Option<Moment>,
+    clock: clocks::Reading,
 }
 
 /// A cursor that also brings the changes from a time on. Their ticks are no lower than their times.
@@ -135,7 +136,10 @@ async fn catch_up(
     loop {
         let (prefix, continues) = (prefix.clone(), Some(std::mem::replace(&mut has_begun, true)));
         let request = ChangesRequest { cursor: Some(cursor), prefix, continues, ..ChangesRequest::default() };
+        let asked = SystemTime::now();
         let mut reply = source.next(request, args.patience.limit()).await?;
+        let time = reply.now.as_ref().and_then(|time| humantime::parse_rfc3339(time).ok());
+        let clock = clocks::Reading { asked, time, answered: SystemTime::now() };
         let told = reply.forgotten_until.as_ref().and_then(|time| humantime::parse_rfc3339(time).ok());
         forgotten_until = forgotten_until.max(told.unwrap_or_else(SystemTime::now));
         for mut line in Line::take_from(&mut reply) {
@@ -159,6 +163,7 @@ async fn catch_up(
                 forgotten_until,
                 is_lagging: !reply.lagging.is_empty(),
                 end: Moment::of(&reply.cursor),
+                clock,
             });
         }
         cursor = reply.cursor;
@@ -175,7 +180,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let mut coverage = Coverage::of(&archive, args.since.time)?;
     let news = catch_up(&client, &args, &archive, &mut cases, &mut coverage).await?;
     if args.since.is_age {
-        clocks::check(&client, news.end.as_ref(), began).await?;
+        clocks::check(&client, news.clock, news.end.as_ref(), began).await?;
     }
     let mut earlier = receipts::load(&args.archive);
     for case in cases.0.values_mut() {

@@ -98,6 +98,8 @@ pub struct Changes {
     pub reread: Vec<Span>,
     /// Deletions up to this time may be forgotten.
     pub forgotten_until: Tick,
+    /// By the clocks that date changes.
+    pub now: Option<Tick>,
     pub lagging: Vec<Span>,
     /// But for what lags, the follower now has all that was acknowledged before its last request that did not continue.
     pub is_caught_up: bool,

@@ -52,4 +52,6 @@ pub struct ChangePage {
     #[n(7)] pub era: Option<Era>,
     /// Earlier states of some of the records, since the poll's tick. Release 0.5.0 sends none, and reads past them.
     #[n(8)] pub replaced: Option<Vec<Record>>,
+    /// By how many seconds `closed` is ahead of the time that a change would be given. Release 0.5.0 doesn't say.
+    #[n(9)] pub lead: Option<i64>,
 }

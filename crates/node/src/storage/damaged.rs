@@ -10,7 +10,7 @@ use ringkeep_store::{DiskFolder, Error, Key, Keys, Salvaged};
 
 use super::Result;
 use super::filling::Filling;
-use super::folders::{STORE, is_folder, place, remove_if_present, rename};
+use super::folders::{STORE, beside_target, is_folder, place, remove_if_present, rename};
 use super::format1::{self, OldStore};
 
 /// The last one. Earlier ones have a number after this.
@@ -35,9 +35,13 @@ fn named_after(last: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// The oldest first. Some may be from before the store was moved.
 pub fn damaged_stores(data: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut places = vec![data.join(DAMAGED), place(data, DAMAGED)];
-    places.dedup();
-    Ok(places.iter().map(|it| named_after(it)).collect::<io::Result<Vec<_>>>()?.concat())
+    let beside = beside_target(data, DAMAGED).filter(|it| *it != data.join(DAMAGED));
+    let moved = match beside.map(|it| named_after(&it)) {
+        // The node can have put nothing there.
+        Some(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => None,
+        listed => listed.transpose()?,
+    };
+    Ok([named_after(&data.join(DAMAGED))?, moved.unwrap_or_default()].concat())
 }
 
 pub fn set_aside(data: &Path) -> Result<()> {

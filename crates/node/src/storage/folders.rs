@@ -1,24 +1,36 @@
 //! The folders of stores, within a data folder.
 //!
 //! `store` may be a link to another disk. The link is then left alone, and all that takes the store's place, is made
-//! of it or holds room for it lies beside its target.
+//! of it or holds room for it lies beside its target. Where that can't be, the link stands for the store.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags};
+
 pub(super) const STORE: &str = "store";
 /// As many as Linux follows.
 const LINKS_MAX: usize = 40;
 
-/// Where `name` is, or is to be. For a link to `/big/mine`, `store.new` is `/big/mine.new`.
-pub fn place(data: &Path, name: &str) -> PathBuf {
+/// For a link to `/big/mine`, `store.new` is `/big/mine.new`. `None` if the store is no link.
+pub(super) fn beside_target(data: &Path, name: &str) -> Option<PathBuf> {
     let next =
         |link: &PathBuf| Some(PathBuf::from_iter(link.parent()?.join(link.read_link().ok()?).components()));
-    match std::iter::successors(Some(data.join(STORE)), next).skip(1).take(LINKS_MAX).last() {
-        Some(target) => target.with_added_extension(name.trim_start_matches(STORE).trim_start_matches('.')),
-        None => data.join(name),
-    }
+    let target = std::iter::successors(Some(data.join(STORE)), next).skip(1).take(LINKS_MAX).last()?;
+    Some(target.with_added_extension(name.trim_start_matches(STORE).trim_start_matches('.')))
+}
+
+fn can_be_renamed(folder: &Path) -> bool {
+    let found = rustix::fs::statx(CWD, folder, AtFlags::empty(), StatxFlags::empty());
+    !found.is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        && folder.parent().is_some_and(|above| rustix::fs::access(above, Access::WRITE_OK).is_ok())
+}
+
+/// Where `name` is, or is to be.
+pub fn place(data: &Path, name: &str) -> PathBuf {
+    let target = beside_target(data, STORE).filter(|it| can_be_renamed(it));
+    target.and_then(|_| beside_target(data, name)).unwrap_or_else(|| data.join(name))
 }
 
 /// The folder that has the stores.

@@ -13,7 +13,7 @@ use ringkeep_store::{DiskFolder, Error, Limits, Scrub, Store};
 use super::Result;
 use super::damaged::{self, DAMAGED, set_aside};
 use super::filling::{Filling, room_to_fill};
-use super::folders::{STORE, home, is_folder, place, remove_if_present, rename};
+use super::folders::{STORE, beside_target, home, is_folder, place, remove_if_present, rename};
 use super::format1::OldStore;
 use super::meter::{RESERVE, reserve_in};
 use super::space::{Space, blocks_used};
@@ -38,15 +38,22 @@ pub fn open(data: &Path, owner: Option<Id>, is_after_fault: bool) -> Result<Stor
         remove_if_present(&path)?;
         rename(data, UPGRADED, STORE)?;
     }
-    if data.join(STORE).is_symlink() {
-        if !path.try_exists()? && !place(data, DAMAGED).try_exists()? {
+    if let Some(damaged) = beside_target(data, DAMAGED) {
+        let target = fs::read_link(data.join(STORE))?;
+        if !path.try_exists()? && !damaged.try_exists()? {
             return Err(Error::Failed(format!(
                 "{STORE} is a link to {}, which is missing; mount its disk, or remove the link to start empty",
-                fs::read_link(data.join(STORE))?.display()
+                target.display()
             )));
+        } else if path.is_symlink() {
+            tracing::warn!(
+                "{STORE} is a link to {target:?}, which this node can't rename, so after damage its store would return to \
+                 the data folder's disk. Move the whole data folder, or let the node write to the folder above that one"
+            );
+        } else {
+            // It is from before the move, and may have old values.
+            remove_if_present(&data.join(RESERVE))?;
         }
-        // It is from before the move, and may have old values.
-        remove_if_present(&data.join(RESERVE))?;
     }
     if !path.try_exists()? {
         // Whatever goes wrong with the new store, it must not displace the damaged one.

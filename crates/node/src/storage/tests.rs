@@ -511,3 +511,13 @@ fn a_damaged_store_that_an_earlier_release_left_behind_a_link_stays_in_reach() {
     drop(open(data.path(), None, false).unwrap());
     assert_eq!(discard_salvaged(data.path()).unwrap(), [data.path().join(DAMAGED)]);
 }
+
+#[test]
+fn a_link_stands_for_a_store_that_cannot_be_renamed() {
+    let data = tempdir().unwrap();
+    // Any mount point will do. Only the link is touched.
+    std::os::unix::fs::symlink("/proc", data.path().join("store")).unwrap();
+    assert_eq!(reserve_in(data.path()).0, data.path().join("reserve"));
+    set_aside(data.path()).unwrap();
+    assert_eq!(names_in(&data), [DAMAGED]);
+}

@@ -211,6 +211,7 @@ impl Visit<'_> {
                 forgotten_until: Some(Tick(0)),
                 era: Some(Era::default()),
                 replaced: None,
+                lead: None,
             })),
             false => Polled::Refused(Some(range.route.clone())),
         };

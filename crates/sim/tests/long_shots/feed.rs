@@ -580,3 +580,18 @@ fn a_value_that_another_writer_soon_replaces_still_reaches_a_follower() -> Check
         Ok(())
     })
 }
+
+#[test]
+fn a_reply_tells_the_time_by_the_replicas_and_not_by_its_own_node() -> Checked {
+    const RIGHT: u64 = 7200 * SECOND;
+    on_some_seeds(5, settings(), |ring| {
+        (0..5).for_each(|m| ring.world.set_wall_clock(m, if m == 0 { RIGHT - 1200 * SECOND } else { RIGHT }));
+        ring.run_for(120 * SECOND)?;
+        // The ticks of its ranges then leap.
+        ring.world.crash(1);
+        ring.run_for(60 * SECOND)?;
+        let told = follow(ring, 0, None)?.now.unwrap();
+        assert!(told.0.abs_diff(ring.world.now + RIGHT) < 5 * SECOND, "{told:?} at {}", ring.world.now);
+        Ok(())
+    })
+}

@@ -217,6 +217,7 @@ impl Job {
         let (closed, is_whole) = (ticks.closed(), above.is_none());
         // No change is dated after its tick, or after the present.
         let forgotten_until = ticks.offered().horizon.min(claim.ticker.date().unwrap_or(closed));
+        let date = claim.ticker.date().filter(|_| claim.ticker.dating_doubt.is_none());
         Ok(Draft {
             ballot: claim.ballot,
             span,
@@ -231,6 +232,7 @@ impl Job {
                 forgotten_until: Some(forgotten_until),
                 era: Some(ticks.offered().era),
                 replaced: None,
+                lead: date.map(|date| closed.0.wrapping_sub(date.0) as i64 / 1_000_000),
             },
             began: env.cx.now,
             unread: Some(span),

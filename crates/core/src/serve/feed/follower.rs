@@ -50,6 +50,8 @@ pub(super) struct Follower {
     pub awaited_len: usize,
     /// The latest of its pages'.
     pub forgotten_until: Tick,
+    /// The time by the last page's replicas, and when its poll was sent.
+    pub date: Option<(Tick, Time)>,
     /// How much of the ring's changes a full reply would hold, to go by the last.
     reply_seconds: f64,
     steps: Option<(Time, Vec<(Id, Since)>)>,
@@ -80,6 +82,7 @@ impl Follower {
             turn: Id::MIN,
             awaited_len: 0,
             forgotten_until: Tick::default(),
+            date: None,
             reply_seconds: f64::INFINITY,
             steps: None,
         }
@@ -227,6 +230,9 @@ impl Follower {
     ) {
         let ChangePage { closed, recovered_at, era, is_whole, .. } = *page;
         self.forgotten_until = self.forgotten_until.max(page.forgotten_until.unwrap_or(closed));
+        let date =
+            page.lead.map(|lead| Tick(closed.0.saturating_add_signed(lead.saturating_mul(-1_000_000))));
+        self.date = date.map(|date| (date, sent_at)).or(self.date);
         for (span, Reach { since: had, .. }) in Vec::from_iter(self.within(span)) {
             let above = match had {
                 Since::Now => None,

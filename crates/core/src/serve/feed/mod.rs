@@ -346,6 +346,7 @@ impl Asking {
             replaced: replaced.into_iter().flatten().collect(),
             reread,
             forgotten_until: follower.forgotten_until,
+            now: follower.date.map(|(date, at)| date + (env.cx.now - at)),
             lagging,
             is_caught_up,
             cursor: Cursor { lineage: self.lineage, serial, steps },
