@@ -277,7 +277,7 @@ def test_a_follower_that_lags_keeps_away_from_a_frozen_node(
         return request.forge(whole | {"lagging": [{"first": "0" * 32, "last": "1" * 32}]})
 
     with Relay(node, lag) as near, Relay(node, freeze) as spare:
-        pages = Client([near.url, spare.url], timeout=1).follow()
+        pages = Client([near.url, *[spare.url] * 5], timeout=1).follow()
         assert all(page.lagging for page in islice(pages, 5))
         assert spared == ["GET"]
         skipped[0] = 20

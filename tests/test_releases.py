@@ -207,10 +207,11 @@ def test_a_machine_that_is_behind_takes_one_release_a_night(repository: Reposito
     assert [machine.after_a_night() for _ in range(3)] == ["0.9.1", "0.10.0", "0.10.0"]
 
     repository.release("0.11.0")
+    machine.shell("dpkg --purge ringkeep && apt-get update && apt-get install -y ringkeep")
+    assert machine.after_a_night() == "0.10.0"
     machine.shell("dpkg -i /mnt/0.9.0.deb && dpkg --remove ringkeep")
     machine.shell(f"{UPGRADE} && [ ! -e /var/lib/dpkg/info/ringkeep.md5sums ] && apt-get install -y ringkeep")
     assert machine.version() == "0.10.0"
-    assert machine.after_a_night() == "0.10.0"
     machine.shell("dpkg --remove ringkeep-apt-source && apt-get update --error-on=any")
 
 

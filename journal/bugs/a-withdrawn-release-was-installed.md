@@ -20,4 +20,6 @@ The timer runs every 20 to 24 hours from the machine's start, so a time zone's n
 **Tests.** `test_a_release_that_is_withdrawn_after_the_lists_were_fetched_is_not_installed`, and the end of `test_a_machine_that_is_behind_takes_one_release_a_night`.
 A night in those tests now runs the new script too. So an old subscriber gets the next release in the night in which it gets the script, where it took the one after.
 
+An independent test of this change found those as strict, but for a first install, which I had dropped and have put back. It also upgraded from 0.5.0's source package.
+
 **Not tested.** The timer passes `systemd-analyze verify`, and its script runs in the tests. It has not been seen to fire under a booted systemd.

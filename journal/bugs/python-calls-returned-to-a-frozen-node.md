@@ -15,7 +15,7 @@
 A call tries lately silent nodes last. A follower has its own node, remembers each one's lag for 15 s, and calls a node before it turns to it. An item that a read-only node refuses goes to the next. A get's patience goes by the steady clock.
 
 At first any item with 403 waited until every node had refused it. An independent test of this change gave a confined token one stray key, beside a dead spare: the part ran out of patience, and 1,000 sound puts were never sent.
-That refusal is the token's and not the node's, so it is final again (`test_a_key_outside_the_tokens_prefix_holds_up_no_other`).
+That refusal is the token's and not the node's, so it is final again (`test_a_key_outside_the_tokens_prefix_holds_up_no_other`). The same test's reading showed that five frozen spares would take all of a follower's time, so they now get a fifth.
 
 **Not chosen.**
 

@@ -82,6 +82,7 @@ class Source:
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
         self._lags: dict[Node, tuple[float, float]] = {}
+        self._call_at = -math.inf
         self.node = nodes.current
 
     def note_page(self, node: Node, lagging: list[Span]) -> None:
@@ -91,13 +92,17 @@ class Source:
         if lagging and not self._lag(node):
             log.warning("%s: some changes are held up", node.url)
         self._lags[node] = time.monotonic(), sum(int(it.last, 16) - int(it.first, 16) + 1 for it in lagging)
-        while (best := min(self._nodes.order_from(node), key=self._lag)) is not node:
+        self.node, best = node, min(self._nodes.order_from(node), key=self._lag)
+        if best is not node and time.monotonic() >= self._call_at:
+            began = time.monotonic()
             try:
                 best.read_clock(PATH, self._nodes.timeout)
-                break
+                self.node = best
             except NoReplyError:
-                self._lags[best] = time.monotonic(), math.inf
-        self.node = best
+                # However many are frozen, they get at most a fifth of the follower's time.
+                now = time.monotonic()
+                self._call_at = now + 4 * (now - began)
+                self._lags[best] = self._call_at, math.inf
 
     def _lag(self, node: Node) -> float:
         """How many IDs lagged there, or none if that is not known."""
