@@ -78,10 +78,41 @@ impl Expected for Option<Measure> {
 }
 
 /// An answer of the wrong kind tells nothing about what happened.
+///
+/// Every record comes this way to its reply, and bad memory may have changed it while the answer waited for its turn.
 pub(crate) fn expect<T: Expected>(answer: Answer) -> Result<T, Failure> {
-    match answer?.split_age() {
+    let response = answer?;
+    if !response.is_sound() {
+        let has_written = matches!(response, Response::Written(_) | Response::Bundle(_));
+        return Err(if has_written { Failure::OutcomeUnknown } else { Failure::Unavailable });
+    }
+    match response.split_age() {
         (response, None) => T::take(response),
         (response, Some(age)) => T::take_aged(response, age),
     }
     .ok_or(Failure::OutcomeUnknown)
+}
+
+#[test]
+fn a_record_that_has_changed_since_it_was_checked_reaches_no_reply() {
+    let sound = Record::new("key".into(), "value".into(), "1".parse().unwrap()).with_sum();
+    let failures = |record: Record| {
+        let previous = Some(record.clone());
+        [
+            Response::Value(previous.clone()),
+            Response::Aged(Duration::ZERO, Box::new(Response::Value(previous.clone()))),
+            Response::Page(Page { records: vec![record], next: None, left_out: None }),
+            Response::Written(Written {
+                applied: true,
+                version: None,
+                existed: None,
+                previous,
+                edited: None,
+            }),
+        ]
+        .map(|response| expect::<Response>(Ok(response)).err())
+    };
+    assert_eq!(failures(sound.clone()), [None; 4]);
+    let (refused, unknown) = (Some(Failure::Unavailable), Some(Failure::OutcomeUnknown));
+    assert_eq!(failures(Record { value: "walue".into(), ..sound }), [refused, refused, refused, unknown]);
 }

@@ -283,6 +283,20 @@ impl Response {
         }
     }
 
+    /// Whether each of its records still matches its sum.
+    pub fn is_sound(&self) -> bool {
+        match self {
+            Response::Value(record) | Response::Ranked(record, _) => record.iter().all(Record::is_sound),
+            Response::Aged(_, response) => response.is_sound(),
+            Response::Written(written) => written.previous.iter().all(Record::is_sound),
+            Response::Bundle(answers) => answers.iter().flatten().all(Response::is_sound),
+            Response::Page(Page { records, .. }) | Response::Changes(Ok(Changes { records, .. })) => {
+                records.iter().all(Record::is_sound)
+            }
+            _ => true,
+        }
+    }
+
     /// Takes its rank off, if it has one.
     pub fn split_rank(self) -> (Response, Option<Rank>) {
         match self {

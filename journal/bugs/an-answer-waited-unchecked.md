@@ -1,0 +1,13 @@
+# An answer waited unchecked
+
+**Found by** reading. It has not been shown on real processes.
+
+**Cause.** A record was checked against its sum as it reached the entry node. Its answer then waited for the rest of its page, for the port's thread, and behind earlier requests of its connection. Bad memory could change it meanwhile.
+
+**Fix.** Both ports take every answer through one function, just before they make a reply of it, and that now checks each record's sum. A read is refused, and can be sent again. A swap has been applied, so its outcome is unknown.
+
+No check is the last: a reply still waits in the port's buffer and the kernel's. Only a client could cover that, and the sum is not in the API.
+
+**Cost.** One more SHA-256 of each value that is read. That took 0.22 µs for 100 bytes and 0.6 ms for 1 MiB, in each of three runs of the optimized dev build, on a busy machine with SHA instructions. Boards without them were not measured.
+
+**Test.** `a_record_that_has_changed_since_it_was_checked_reaches_no_reply`.
