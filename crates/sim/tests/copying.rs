@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use ringkeep_core::{Counters, Table, Tuning};
-use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, is};
 
 const NODES: usize = 9;
 const KEYS: usize = 2_700;
@@ -175,4 +175,29 @@ fn a_gentle_copy_is_paced_by_the_bytes_that_come() -> Checked {
     let held = |m: usize| ring.world.machines[m].disk.ids(Table::Records).len();
     assert_eq!(ring.running().into_iter().map(held).sum::<usize>(), 7 * tags.len());
     Ok(())
+}
+
+/// The newcomer stays on the ring, but takes in nothing about the range, as on a disk that has stalled.
+#[test]
+fn a_leaver_keeps_its_copy_while_a_newcomer_is_silent() -> Checked {
+    let (leaver, newcomer) = (1, 3);
+    let mut ring = Ring::formed(1, Settings { replicas: 3, ..Settings::default() }, 0..4)?;
+    let key = ring.keys_of(0).next().unwrap();
+    assert!(ring.put(0, &key)?.is_ok());
+    ring.run_for(20 * SECOND)?;
+    ring.world.screen([newcomer], is!(Member(Sweep(_) | Accept(_) | Read(_)) | Election(_)));
+    ring.world.screen([leaver], is!(Member(Retire { .. })));
+    ring.world.leave(leaver);
+    ring.run_for(20 * SECOND)?;
+    let members = ring.range_at(0, &key).unwrap().members;
+    assert!(members.iter().any(|it| it.id() == ring.world.machines[newcomer].id()), "it has no seat");
+    let id = ringkeep_core::Id::of_key(key.as_bytes());
+    let is_of_key = |it: &ringkeep_sim::Snared| {
+        use ringkeep_core::{Message, wire::ToMember};
+        matches!(it.message(), Message::Member(ToMember::Retire { span, .. }) if span.contains(id))
+    };
+    assert!(!ring.world.lift_snares().iter().any(is_of_key), "the leaver was told to drop its copy");
+    ring.run_for(60 * SECOND)?;
+    assert!(ring.world.machines[leaver].status().is_none(), "it has not left");
+    ring.finish()
 }

@@ -303,9 +303,10 @@ impl Claim {
         self.has_written(self.votes_of(|follower| follower.in_step))
     }
 
-    /// Whether older copies may go: a quorum has the records, and so has every member that answers.
+    /// Whether older copies may go: every member has the records. A silent one may be a newcomer on a slow disk.
     pub fn is_proven(&self, env: &Env) -> bool {
-        self.is_in_step() && self.followers.iter().all(|follower| follower.in_step || follower.is_silent(env))
+        let is_excused = |it: &Follower| it.is_silent(env) && !kept("no-copy-goes-beside-a-silent-member");
+        self.is_in_step() && self.followers.iter().all(|follower| follower.in_step || is_excused(follower))
             || !kept("retire-after-proof")
     }
 
