@@ -75,3 +75,14 @@ fn pauses_that_are_each_too_short_to_heed_add_up() -> Checked {
         })
     })
 }
+
+/// One member's clock is right, and looks just like one that runs fast.
+#[test]
+#[should_panic(expected = "a late write undid a newer one")]
+fn known_issue_slow_clocks_on_all_hosts_but_one_begin_a_write_late() {
+    let slow_down = |ring: &mut Ring, slow: &[usize], [_, also_slow]: [usize; 2]| {
+        slow.iter().chain([&also_slow]).for_each(|&m| ring.world.set_clock_rate(m, 75));
+        Ok(())
+    };
+    (0..6).try_for_each(|seed| hold_a_put(seed, 10 * SECOND, slow_down)).unwrap()
+}

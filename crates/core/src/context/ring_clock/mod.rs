@@ -83,8 +83,8 @@ pub(crate) struct RingClock {
     timeline: Timeline,
     /// Of each of its breaks.
     news: BTreeMap<Rank, News>,
-    /// The timelines that peers have shown, while some break is news.
-    shown: BTreeMap<Id, Timeline>,
+    /// The timelines that peers have lately shown, and when, if this one has any break.
+    shown: BTreeMap<Id, (Timeline, RealTime)>,
     /// A seal waits for these to show that they know of a break. The next poll of the fellows asks them too.
     pub uninformed: BTreeMap<Id, Peer>,
     /// By then a lead over a broken time is gone, or a cut has cost a write its whole deadline.
@@ -288,23 +288,24 @@ impl RingClock {
             && kept("an-heir-tells-its-breaks-first")
     }
 
-    pub fn has_fresh_break(&self, now: RealTime) -> bool {
-        self.has_news_within(BREAK_LIFE, now)
+    pub fn has_breaks(&self) -> bool {
+        !self.news.is_empty()
     }
 
     pub fn note_shown(&mut self, peer: Id, theirs: &Timeline, now: RealTime) {
-        match self.has_fresh_break(now) {
-            true => _ = self.shown.insert(peer, theirs.clone()),
-            false => self.shown.clear(),
+        if self.has_breaks() {
+            self.shown.retain(|_, (_, at)| now - *at < BREAK_LIFE);
+            self.shown.insert(peer, (theirs.clone(), now));
         }
     }
 
     /// Whether an orderer may draw up a roster with these seats. If it lacks only their word, it asks for that.
     pub fn may_seal(&mut self, span: Span, seats: &[Peer], me: Id, now: RealTime) -> bool {
-        let (has_news, unheard) = (self.has_fresh_break(now), Timeline::named(self.timeline.name));
+        let unheard = Timeline::named(self.timeline.name);
+        let is_forgotten = !self.has_news_within(BREAK_LIFE, now) && !kept("an-old-break-holds-a-seal-too");
         let knows = |seat: &Peer| {
-            let shown = self.shown.get(&seat.id()).unwrap_or(&unheard);
-            !has_news || seat.id() == me || self.timeline.covers_all(span, &shown.outset(|_| true))
+            let shown = self.shown.get(&seat.id()).map_or(&unheard, |(shown, _)| shown);
+            is_forgotten || seat.id() == me || self.timeline.covers_all(span, &shown.outset(|_| true))
         };
         let may_seal = lateness::may_seal(self.holds_writes(), seats.iter().map(knows));
         if !may_seal {
@@ -524,4 +525,14 @@ fn a_clock_that_steps_back_has_been_ahead_until_writes_of_that_time_have_expired
     assert!(!clock.has_been_ahead(life, now));
     clock.correct(-20_000_000, now);
     assert_eq!([0, 29, 31].map(|after| clock.has_been_ahead(life, now + secs(after))), [true, true, false]);
+}
+
+#[test]
+fn a_seal_waits_for_most_next_members_to_know_of_a_break_however_old() {
+    let (now, mut clock) = (RealTime::default(), RingClock { is_set: true, ..RingClock::default() });
+    clock.break_time(&[Span::ALL], Mark(1), Boot(1), now);
+    let (seats, later) = ([1, 2, 3].map(|key| crate::types::test_peer(key, "")), now + 10 * BREAK_LIFE);
+    assert!(!clock.may_seal(Span::ALL, &seats, seats[0].id(), later));
+    clock.note_shown(seats[1].id(), &clock.timeline.clone(), later);
+    assert!(clock.may_seal(Span::ALL, &seats, seats[0].id(), later));
 }

@@ -122,8 +122,7 @@ impl Timekeeper {
         for seat in slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats) {
             let peer = ring.latest(cx, seat);
             let clock = &cx.ring_clock;
-            let is_telling =
-                self.has_news || clock.wants_fellows && clock.has_fresh_break(cx.pace.real_now());
+            let is_telling = self.has_news || clock.wants_fellows && clock.has_breaks();
             let asks_all = !clock.is_set() || clock.holds_writes() || is_telling;
             if asks_all && !cx.is_me(&peer)
                 || self.is_unasked(cx, &peer)
