@@ -46,6 +46,10 @@ pub struct Bounds {
     pub forked_writes: u8,
     /// Whether it is heard instead, and goes on as the same run. Those that lag must then be no quorum with it.
     pub is_fork_heard: bool,
+    /// If any, the copy is only of an orderer that has a seal to withdraw, or only of one that has none, and is always heard.
+    pub is_copy_sealing: Option<bool>,
+    /// If any, whether such an orderer always goes on from a far higher sequence number, or never.
+    pub runs_on: Option<bool>,
     /// Restarts under another node's host label.
     pub relabellings: u8,
     /// Gets that hear from one member at a time. Gets that take no time are made in every state.
@@ -99,6 +103,8 @@ const ONE_PUT: Bounds = Bounds {
     old_disks_run_on: false,
     forked_writes: 0,
     is_fork_heard: false,
+    is_copy_sealing: None,
+    runs_on: None,
     relabellings: 0,
     slow_gets: 0,
     own_reads: 0,
@@ -123,6 +129,11 @@ const HEARD: Bounds = Bounds { is_fork_heard: true, forked_writes: 2, restarts: 
 /// A restarted member's report of the fork has the same run bid again.
 const REPORTED: Bounds = Bounds { restarts: 1, forked_writes: 1, ..HEARD };
 const UNWITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, forked_writes: 1, ..HEARD };
+
+/// One of four parts, as the whole takes too much memory.
+const fn with_rival(is_copy_sealing: bool, runs_on: bool) -> Bounds {
+    Bounds { bids: 2, is_copy_sealing: Some(is_copy_sealing), runs_on: Some(runs_on), ..UNWITHDRAWN }
+}
 
 const PAIR: Bounds = Bounds { first_seats: Some(2), ..ONE_PUT };
 const LONE_DISK: Bounds =
@@ -186,7 +197,10 @@ pub const SCENARIOS: &[Scenario] = &[
     long("heard-fork-seal-and-newcomer", Bounds { moves: 1, spares: 1, forked_writes: 1, ..HEARD }),
     long("heard-fork-and-withdrawn-seal", UNWITHDRAWN),
     long("heard-fork-withdrawn-seal-and-another", Bounds { moves: 2, ..UNWITHDRAWN }),
-    long("heard-fork-withdrawn-seal-and-rival", Bounds { bids: 2, ..UNWITHDRAWN }),
+    long("rival-of-a-fork-in-mid-seal", with_rival(true, false)),
+    long("rival-of-a-fork-in-mid-seal-that-runs-on", with_rival(true, true)),
+    long("rival-of-a-fork-beside-a-withdrawn-seal", with_rival(false, false)),
+    long("rival-of-a-fork-beside-a-withdrawn-seal-that-runs-on", with_rival(false, true)),
     long("heard-fork-withdrawn-seal-and-newcomer", Bounds { spares: 1, ..UNWITHDRAWN }),
     long("fork-of-long-runs", Bounds { puts: 3, ..FORKED }),
     long("fork-and-move", Bounds { moves: 1, forked_writes: 1, ..FORKED }),

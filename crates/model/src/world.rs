@@ -144,9 +144,12 @@ impl World {
         let (nodes, left) = (0..self.members.len(), self.left);
         let may_bid = left.bids > 0 && (!left.bids_come_last || left.wipes + left.old_disks == 0);
         let mut offer = |is_possible: bool, event| events.extend(is_possible.then_some(event));
-        offer(self.copy.is_some(), Event::RestoreDisk);
+        offer(self.copy.is_some() && left.is_copy_sealing.is_none(), Event::RestoreDisk);
         for either in [false, true].into_iter().filter(|_| self.copy.is_some() && left.old_disks_run_on) {
-            offer(left.is_fork_heard, Event::RevertHeard { runs_on: either });
+            offer(
+                left.is_fork_heard && left.runs_on != Some(!either),
+                Event::RevertHeard { runs_on: either },
+            );
             for writes in 0..=left.forked_writes {
                 offer(!left.is_fork_heard, Event::Revert { writes, seals: either });
             }
@@ -160,7 +163,12 @@ impl World {
             offer(left.restarts > 0, Event::Restart(node));
             let is_fenced = matches!(self.members[node].disk.slot, Some(Slot::Fence(_)));
             offer(left.wipes > 0 && (is_fenced || !left.wipes_fences_only), Event::Wipe(node));
-            offer(left.old_disks > 0 && self.copy.is_none(), Event::CopyDisk(node));
+            let is_sealing = || self.orderers[node].as_ref().map(|it| it.withdrawal().is_some());
+            let may_copy = left.old_disks > 0 && self.copy.is_none();
+            offer(
+                may_copy && left.is_copy_sealing.is_none_or(|it| is_sealing() == Some(it)),
+                Event::CopyDisk(node),
+            );
             offer(left.slow_gets > 0 || self.clients.is_getting(), Event::SlowGet(node));
             offer(is_leading && left.puts > 0, Event::Put(node));
             offer(is_leading && left.deletes > 0, Event::Delete(node));
