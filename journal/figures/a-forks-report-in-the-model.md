@@ -1,5 +1,7 @@
 # A fork's report in the model
 
+> Superseded by [A restarted member's report lost the write that it had](../bugs/a-forks-report-lost-the-write.md).
+
 A restarted member's report of a fork [brings a new bid](../decisions/one-disks-word-is-not-enough.md#what-went-wrong-on-the-way), where it used to end the orderer's run.
 The model's orderer could already bid again in the same run, at any time. But only one scenario of a fork that is heard had a restart, and that is what the report needs. These add one.
 

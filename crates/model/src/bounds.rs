@@ -130,7 +130,7 @@ const HEARD: Bounds = Bounds { is_fork_heard: true, forked_writes: 2, restarts: 
 const REPORTED: Bounds = Bounds { restarts: 1, forked_writes: 1, ..HEARD };
 const UNWITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, forked_writes: 1, ..HEARD };
 
-/// One of four parts, as the whole takes too much memory.
+/// One of four parts, as the whole takes too long.
 const fn with_rival(is_copy_sealing: bool, runs_on: bool) -> Bounds {
     Bounds { bids: 2, is_copy_sealing: Some(is_copy_sealing), runs_on: Some(runs_on), ..UNWITHDRAWN }
 }

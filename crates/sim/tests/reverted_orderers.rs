@@ -304,3 +304,42 @@ fn a_power_cut_while_only_the_orderer_has_a_put_stops_no_range() -> Checked {
     }
     Ok(())
 }
+
+/// Machine 0 orders the key, and is put back to before a put that only the holder has besides. That one has restarted.
+/// The orderer writes another key, and maybe this one, with the laggard before it hears the holder.
+fn report_after_a_restart(seed: u64, rewrites_key: bool) -> Checked {
+    let (mut ring, key, others) = with_a_key(seed, 3)?;
+    let snapshot = with_a_key(seed, 3)?.0.world.into_snapshot(0).heard();
+    let (holder, laggard) = (others[seed as usize % 2], others[1 - seed as usize % 2]);
+    ring.world.screen([laggard], is!(Member(Accept(_))));
+    assert!(ring.put(holder, &key)?.is_ok());
+    let version = ring.version(holder, &key)?;
+    ring.run_for(20 * MS)?;
+    ring.world.lift_snares();
+    ring.world.crash(holder);
+    ring.world.screen([0], is!(Pulse(_)));
+    ring.world.revert(snapshot, Clocks::GoBack);
+    let other = ring.keys_of(0).nth(1).unwrap();
+    for key in [&other; 40].into_iter().chain(rewrites_key.then_some(&key)) {
+        assert!(ring.put(laggard, key)?.is_ok());
+    }
+    ring.world.start(holder);
+    ring.run_for(15 * SECOND)?;
+    ring.world.lift_snares();
+    let status = ring.world.machines[holder].status().unwrap();
+    assert_eq!(status.altered, 0, "seed {seed}: an honest member is named");
+    if !rewrites_key {
+        assert_eq!(ring.version(laggard, &key)?, version, "seed {seed}: the put is undone");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restarted_members_report_saves_the_put_that_its_orderer_forgot() -> Checked {
+    (1..=6).try_for_each(|seed| report_after_a_restart(seed, false))
+}
+
+#[test]
+fn a_member_is_not_named_for_a_put_that_its_orderer_forgot_and_overwrote() -> Checked {
+    (1..=6).try_for_each(|seed| report_after_a_restart(seed, true))
+}

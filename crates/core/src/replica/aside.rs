@@ -59,9 +59,16 @@ pub(super) fn keep_if_unproven(
     old: Option<&Record>,
     new: Option<&Record>,
 ) {
-    env.disk.keep_if_made_up(id, old, new);
+    let mut is_forgotten = false;
+    if let Some(((orderer, boot), old)) = env.disk.end_fork(id, old, new).zip(old) {
+        // An orderer that knows the write for its own ends its run.
+        is_forgotten = env.latest(&orderer).boot != boot && kept("an-orderer-that-owns-up-clears-its-member");
+        if !is_forgotten && kept("a-made-up-write-names-its-member") {
+            env.disk.keep_made_up(id, old.clone());
+        }
+    }
     if let Some(old) = old.filter(|old| !old.is_grave() && new.is_none_or(|new| new.version != old.version))
-        && (is_unproven(env, unproven, id, stamp) || is_passed_over_spare(env, id))
+        && (is_forgotten || is_unproven(env, unproven, id, stamp) || is_passed_over_spare(env, id))
     {
         keep(env, (id, stamp), old.clone());
     }

@@ -97,7 +97,7 @@ fn need_at_orderer(message: &ToOrderer) -> Need<'_> {
         ToOrderer::Refused { span, reason, .. } => match reason {
             Refusal::Outbid(ballot) => Need::Bound(*span, *ballot),
             Refusal::Superseded(roster) => Need::SecondWord(*span, roster),
-            Refusal::Behind | Refusal::Fenced(_) | Refusal::Unwilling | Refusal::Forked(_) => Need::Nothing,
+            Refusal::Behind | Refusal::Fenced(_) | Refusal::Unwilling | Refusal::Forked(..) => Need::Nothing,
         },
         ToOrderer::Submit(_)
         | ToOrderer::GetMany { .. }

@@ -1,6 +1,6 @@
 //! Rows that are not as they were written. They count for nothing, and are kept until an operator discards them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -8,7 +8,7 @@ use minicbor::{Decode, Decoder, decode};
 
 use super::rows::{self, Rows};
 use super::{Meta, Stored};
-use crate::types::{Id, Span, Table, kept};
+use crate::types::{Boot, Id, Peer, Span, Table, kept};
 
 /// A row as the store has it, whatever it holds.
 pub(super) struct Raw(pub Bytes);
@@ -28,8 +28,8 @@ pub(super) struct Altered {
     /// How many records have been set aside. `None` if the table is empty.
     count: Option<u64>,
     is_only_memory: bool,
-    /// The keys whose records may be made up.
-    pub forked: BTreeSet<Id>,
+    /// The keys whose records may be made up, and the orderer's run that was told so.
+    pub forked: BTreeMap<Id, (Peer, Boot)>,
 }
 
 impl Altered {
@@ -37,7 +37,7 @@ impl Altered {
         let count =
             rows.has_any(Table::Altered).then(|| rows.get(Table::Meta, Meta::Altered.row()).unwrap_or(0));
         let is_only_memory = rows.get(Table::Meta, Meta::AlteredOnlyInMemory.row()).unwrap_or(false);
-        Altered { count, is_only_memory, forked: BTreeSet::new() }
+        Altered { count, is_only_memory, forked: BTreeMap::new() }
     }
 
     /// A digest shows that there was one at least.

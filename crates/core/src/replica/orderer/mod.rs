@@ -41,7 +41,7 @@ use super::env::Env;
 use crate::replica::member;
 use crate::rules::Fetched;
 use crate::rules::succession::is_a_recovery_ahead;
-use crate::types::{Contact, Id, Neighbourhood, Sender, Span, kept, ms};
+use crate::types::{Contact, Exhibit, Id, Neighbourhood, Sender, Span, kept, ms};
 use crate::wire::{Command, Refusal, Reply, Route, Submit, Surveyed, ToMember, ToOrderer};
 
 const WITNESSES_MAX: usize = 16;
@@ -64,6 +64,19 @@ pub(crate) struct Orderer {
 
 fn claim_at(claims: &mut BTreeMap<Id, Claim>, id: Id) -> Option<&mut Claim> {
     claims.range_mut(..=id).next_back().map(|(_, claim)| claim).filter(|claim| claim.span.contains(id))
+}
+
+/// `None` while the key's record is fetched.
+fn has_forgotten(env: &mut Env, exhibit: &Exhibit) -> Option<bool> {
+    let own = env.disk.cell(exhibit.id)?;
+    let holding = env.disk.slots.holding(exhibit.id);
+    Some(holding.is_some_and(|(_, it)| it.has_forgotten(&own, exhibit, &env.cx.config.secret)))
+}
+
+/// Ends this run, as a fresh member's report would.
+fn own_up_to_fork(env: &mut Env, span: Span, epoch: u64) {
+    let (me, reason) = (env.cx.me.contact, Refusal::Forked(env.cx.me.boot, None));
+    env.cx.send(&me, ToOrderer::Refused { span, epoch, reason });
 }
 
 impl Orderer {
@@ -341,17 +354,22 @@ impl Orderer {
                 claim.call_off_handover(env, from.id());
                 self.stirred.push(span.first);
             }
-            // Either this run has forgotten a write, or that disk has made one up. A quorum's copies will tell.
-            (Refusal::Forked(run), Some(claim))
-                if run == env.cx.me.boot
-                    && env.is_lone_word(from, span)
-                    && !matches!(claim.phase, Phase::Preparing(_)) =>
+            (Refusal::Forked(run, exhibit), claim)
+                if run == env.cx.me.boot && env.is_lone_word(from, span) =>
             {
-                let route = claim.route();
-                self.give_up(env, route.span);
-                self.claim(env, route);
+                let route = claim.filter(|it| !matches!(it.phase, Phase::Preparing(_))).map(|it| it.route());
+                match (exhibit.map_or(Some(false), |it| has_forgotten(env, &it)), route) {
+                    (Some(true), _) => own_up_to_fork(env, span, epoch),
+                    // That disk may have made a write up. A quorum's copies will tell.
+                    (Some(false), Some(route)) => {
+                        self.give_up(env, route.span);
+                        self.claim(env, route);
+                    }
+                    // The member says it again, to whatever is sent again.
+                    _ => {}
+                }
             }
-            (Refusal::Forked(_), _) | (_, None) => {}
+            (Refusal::Forked(..), _) | (_, None) => {}
         }
     }
 

@@ -17,7 +17,8 @@ use crate::replica::member;
 use crate::rules::Votes;
 use crate::rules::descent::{Unchosen, salt_of};
 use crate::types::{
-    Ballot, Fitness, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept, majority, secs,
+    Ballot, Exhibit, Fitness, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept,
+    majority, secs,
 };
 use crate::wire::{Accept, Class, Letter, Outcome, Passage, ToMember};
 
@@ -302,6 +303,10 @@ impl Proposals {
             *key = Key { ballot: claim.ballot, ..Key::default() };
         }
         accept.record = accept.record.map(|record| key.unchosen.extend(seq, stride.since, record));
+        if let Some(record) = accept.record.as_mut().filter(|_| claim.has_sums) {
+            let exhibit = Exhibit::of(accept.id, claim.ballot, record);
+            record.hallmark = exhibit.map(|it| it.hallmark_by(&env.cx.config.secret)).unwrap_or_default();
+        }
 
         let previous = key.latest.replace(seq);
         claim.enter_in_logbook(env, &accept);

@@ -9,10 +9,11 @@ use rustc_hash::FxBuildHasher;
 
 use super::{Claim, Follower};
 use crate::replica::env::Env;
+use crate::replica::orderer::own_up_to_fork;
 use crate::rules::Votes;
 use crate::rules::proof::logbook::{Audit, STRETCHES_MAX};
 use crate::types::{Sender, Time, Vote, majority, secs};
-use crate::wire::{Accept, Refusal, Seen, ToOrderer};
+use crate::wire::{Accept, Seen};
 
 /// A member that has restarted is mostly seated again by then.
 const UNCHECKED_TIME_MAX: Duration = secs(1);
@@ -132,8 +133,7 @@ impl Claim {
             }
         };
         if audit == Audit::Forgotten {
-            let (me, reason) = (env.cx.me.contact, Refusal::Forked(env.cx.me.boot));
-            env.cx.send(&me, ToOrderer::Refused { span: self.span, epoch: self.roster.epoch, reason });
+            own_up_to_fork(env, self.span, self.roster.epoch);
         }
         Answer { tag, vote, audit }
     }
