@@ -1,8 +1,10 @@
 //! Many nodes join or restart at once, and the few that hold the records must not be given work for each.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use ringkeep_core::wire::ToTransfer;
+use ringkeep_core::wire::{TimeCheck, ToTransfer};
 use ringkeep_core::{Intake, Message};
 use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
 
@@ -73,5 +75,28 @@ fn ranges_that_wait_to_be_handed_over_stay_few_and_are_found() -> Checked {
     };
     let waiting = BTreeSet::from_iter(ring.world.lift_snares().iter().map(|it| span_of(it.message())));
     assert!(waiting.len() < JOINS / 3, "{} ranges wait", waiting.len());
+    ring.finish()
+}
+
+#[test]
+fn after_a_power_cut_no_member_is_told_the_time_unasked() -> Checked {
+    const NODES: usize = 40;
+    let mut ring = Ring::formed(0, Settings { table_capacity: 1000, ..Settings::default() }, 0..NODES)?;
+    (0..NODES).for_each(|m| ring.world.crash(m));
+    ring.run_for(SECOND)?;
+    let counts = Arc::new([AtomicUsize::new(0), AtomicUsize::new(0)]);
+    let counted = counts.clone();
+    ring.world.screen(0..NODES, move |message| {
+        if let Message::Time(check) = message {
+            counted[usize::from(matches!(check, TimeCheck::Tell { .. }))].fetch_add(1, Ordering::Relaxed);
+        }
+        false
+    });
+    (0..NODES).for_each(|m| ring.world.start(m));
+    ring.run_for(10 * SECOND)?;
+    let [questions, tellings] = counts.each_ref().map(|count| count.load(Ordering::Relaxed));
+    // An heir that refuses a range tells the time too.
+    assert!(0 < tellings && tellings < questions + NODES, "{questions} questions, {tellings} tellings");
+    ring.world.lift_snares();
     ring.finish()
 }

@@ -61,6 +61,8 @@ pub enum TimeCheck {
         #[n(2)] timeline: Option<Timeline>,
         /// The receiver's runs that have seats in the sender's rosters, if the answer may have to vouch for a time.
         #[n(3)] seated: Option<Vec<Boot>>,
+        /// From 0.5.1 on. No member's poll reaches a gateway, so it must be told of breaks.
+        #[n(4)] is_gateway: Option<bool>,
     },
     /// A clock that no peer has yet `set` goes by its machine's wall clock.
     #[n(1)] Tell {
@@ -79,8 +81,9 @@ pub enum TimeCheck {
 
 impl TimeCheck {
     /// It is part of no poll.
-    pub const BARE_QUESTION: TimeCheck =
-        TimeCheck::Ask { nonce: 0, standing: None, timeline: None, seated: None };
+    pub fn bare_question(is_gateway: bool, timeline: Option<Timeline>) -> TimeCheck {
+        TimeCheck::Ask { nonce: 0, standing: None, timeline, seated: None, is_gateway: Some(is_gateway) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]

@@ -148,7 +148,8 @@ impl Timekeeper {
         let seats = rosters.flat_map(|it| &it.seats).filter(|it| it.id() == peer.id());
         let runs = BTreeSet::from_iter(seats.map(|it| it.boot));
         let seated = (!runs.is_empty()).then(|| Vec::from_iter(runs));
-        cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce, standing, timeline, seated });
+        let is_gateway = Some(cx.config.gateway);
+        cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce, standing, timeline, seated, is_gateway });
         self.witnesses.push(Witness {
             peer,
             asked_at,

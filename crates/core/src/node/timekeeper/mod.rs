@@ -23,7 +23,7 @@ use crate::context::pace::RealTime;
 use crate::replica::disk::Slots;
 use crate::ring::Overlay;
 use crate::rules::lateness::{self, LEAD_UNHEEDED_MICROS};
-use crate::types::{Boot, Contact, Id, Peer, Sender, Time, kept, ms, secs};
+use crate::types::{Boot, Contact, Id, Peer, Sender, Time, codec, kept, ms, secs};
 use crate::wire::{RingTime, Standing, TimeCheck, Timeline, TimelineName};
 
 /// For one that has packets of its own.
@@ -39,6 +39,8 @@ const STRANDED_TIME: Duration = secs(5);
 const UNLISTED_INTERVAL: Duration = secs(1);
 const TABLE_TIME: Duration = secs(10);
 const GATEWAYS_MAX: usize = 64;
+/// Telling them takes at most one of so many parts of the line.
+const TELLING_PARTS: u32 = 8;
 /// A node that has restarted has made any break by then.
 const WATCH_TIME: Duration = secs(2);
 
@@ -98,10 +100,12 @@ pub(super) struct Timekeeper {
     herald: Option<Peer>,
     /// The node has just taken up a time that some fellows lack. Each voids writes as it follows, so they are told at once.
     has_news: bool,
-    /// The unlisted nodes that have lately asked the time, when, and with what nonce. No poll would bring them news.
+    /// The gateways that have lately asked the time, when, and with what nonce. No poll would bring them news.
     gateways: BTreeMap<Id, (Contact, RealTime, u32)>,
     /// As they were last told it.
     told: Option<Timeline>,
+    /// They are not told again before this.
+    tell_at: Time,
     /// When nodes that the table lacks are next asked, so that writes to them lose no time.
     unlisted_due: RealTime,
 }
@@ -129,6 +133,7 @@ impl Timekeeper {
             has_news: false,
             gateways: BTreeMap::new(),
             told: None,
+            tell_at: cx.now,
             unlisted_due: RealTime::default(),
         }
     }
@@ -143,7 +148,7 @@ impl Timekeeper {
     ) {
         let now = cx.pace.real_now();
         match message {
-            TimeCheck::Ask { nonce, standing, timeline, seated } => {
+            TimeCheck::Ask { nonce, standing, timeline, seated, is_gateway } => {
                 self.follow(cx, from.id(), standing, timeline.as_ref(), standing.map(|it| it.time));
                 let clock = &cx.ring_clock;
                 if timeline.zip(clock.timeline()).is_some_and(|(theirs, own)| theirs.name < own.name)
@@ -151,7 +156,8 @@ impl Timekeeper {
                 {
                     self.herald = Some(peer.clone());
                 }
-                if !ring.is_listed(from.id()) && ring.lists_whole_ring() {
+                // An earlier release doesn't say. While tables fill, its members pass for gateways.
+                if is_gateway.unwrap_or_else(|| !ring.is_listed(from.id()) && ring.lists_whole_ring()) {
                     self.gateways.retain(|_, (_, at, _)| now - *at < 2 * CHECK_INTERVAL);
                     if self.gateways.len() < GATEWAYS_MAX {
                         self.gateways.insert(from.id(), (from.contact, now, nonce));
@@ -264,7 +270,7 @@ impl Timekeeper {
         if now >= self.unlisted_due && kept("unlisted-nodes-are-asked-the-time") {
             self.unlisted_due = now + UNLISTED_INTERVAL;
             for contact in ring.unlisted_in_reach(cx) {
-                cx.send(&contact, TimeCheck::BARE_QUESTION);
+                cx.send(&contact, TimeCheck::bare_question(cx.config.gateway, None));
             }
         }
         if self.witnesses.is_empty() {
@@ -316,11 +322,15 @@ impl Timekeeper {
 
     /// Their writes are void until they have heard of a break.
     fn tell_gateways(&mut self, cx: &mut Context) {
-        if self.told.as_ref() != cx.ring_clock.timeline() && kept("gateways-are-told-of-a-break") {
+        let has_news = self.told.as_ref() != cx.ring_clock.timeline();
+        if has_news && cx.is_due(self.tell_at) && kept("gateways-are-told-of-a-break") {
             self.told = cx.ring_clock.timeline().cloned();
             let now = cx.pace.real_now();
             for (gateway, _, nonce) in self.gateways.values().filter(|it| now - it.1 < 2 * CHECK_INTERVAL) {
-                cx.send(gateway, cx.ring_clock.tell(*nonce, false, now));
+                let tell = cx.ring_clock.tell(*nonce, false, now);
+                let sending = cx.budget.transfer_time(codec::encoded_len(&tell));
+                self.tell_at = self.tell_at.max(cx.now) + sending * TELLING_PARTS;
+                cx.send(gateway, tell);
             }
         }
     }

@@ -23,6 +23,7 @@ mod vouching;
 mod writes;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use self::candidates::Candidates;
 use self::checks::Checks;
@@ -42,9 +43,11 @@ use crate::replica::member;
 use crate::rules::Fetched;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Contact, Exhibit, Id, Neighbourhood, Sender, Span, kept, ms};
-use crate::wire::{Command, Refusal, Reply, Route, Submit, Surveyed, ToMember, ToOrderer};
+use crate::wire::{Class, Command, Refusal, Reply, Route, Submit, Surveyed, ToMember, ToOrderer};
 
 const WITNESSES_MAX: usize = 16;
+/// Clients' requests alone don't hold ballots up for so long.
+const BALLOT_WAIT_MAX: Duration = ms(20);
 
 #[derive(Default)]
 pub(crate) struct Orderer {
@@ -162,7 +165,7 @@ impl Orderer {
         }
         self.requests.note_deposed(env, span);
         self.stirred.push(span.first);
-        env.cx.wake_after(std::time::Duration::ZERO);
+        env.cx.wake_after(Duration::ZERO);
     }
 
     pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToOrderer) {
@@ -443,6 +446,15 @@ impl Orderer {
         self.claims.values_mut().for_each(|claim| claim.fills.forget_idle(env.cx.now));
     }
 
+    /// While ballots queue, moves that share the line only make each other send again. So the widest far claim goes alone.
+    fn only_mover(&self, env: &Env) -> Option<Id> {
+        let is_crowded = env.cx.budget.wait(Class::Vital) > BALLOT_WAIT_MAX;
+        let far = self.claims.values().take_while(|_| is_crowded).filter(|claim| claim.is_far());
+        far.map(|claim| claim.span)
+            .max_by_key(|span| span.first.distance_to(span.last))
+            .map(|span| span.first)
+    }
+
     /// Advances the claims that something has happened to. Returns whether there were any.
     pub fn advance_stirred(&mut self, env: &mut Env) -> bool {
         while let Some(job) = self.requests.pages.turns.next() {
@@ -461,6 +473,7 @@ impl Orderer {
             stirred.iter().filter_map(|id| Some(claim_at(&mut self.claims, *id)?.span.first)).collect();
         firsts.sort_unstable();
         firsts.dedup();
+        let mover = if firsts.is_empty() { None } else { self.only_mover(env) };
         for first in firsts {
             let Some(claim) = self.claims.get_mut(&first) else { continue };
             let (span, is_resigning) = (claim.span, self.is_resigning);
@@ -469,6 +482,7 @@ impl Orderer {
                 requests,
                 candidates,
                 is_resigning,
+                may_move: mover.is_none_or(|mover| mover == first),
                 seal_patience: self.withdrawals.patience(claim),
             };
             match claim.advance(env, common) {

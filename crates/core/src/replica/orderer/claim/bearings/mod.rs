@@ -106,13 +106,8 @@ impl Claim {
     /// The claim's parts, if it reaches over more than one node's range and has arrived among those nodes.
     ///
     /// Until then it moves whole. Else a burst of joins would leave its old members a piece to hand over for each newcomer.
-    pub fn split(&mut self, env: &mut Env, around: &Neighbourhood) -> Option<Vec<Claim>> {
+    pub fn split(&self, env: &Env, around: &Neighbourhood) -> Option<Vec<Claim>> {
         let inner = self.span.part_in(around, self.span.pivot())?;
-        if inner == self.span || env.archive.lineage().is_none() {
-            self.bearings.far_seats.clear();
-            return None;
-        }
-        let has_arrived = self.has_arrived(env, around);
         let can_go_no_further = self.bearings.is_at_rest || self.bearings.short_of_room_since.is_some();
         let part = |span: Span| {
             let mut part = self.restricted(span);
@@ -121,12 +116,22 @@ impl Claim {
             part
         };
         let parts = || self.span.without(inner).chain([inner]).map(part).collect();
-        (has_arrived || can_go_no_further).then(parts)
+        let is_due = inner != self.span && (!self.is_far() || can_go_no_further);
+        (is_due && env.archive.lineage().is_some()).then(parts)
     }
 
-    /// Whether all members are near the span, and the far ones that have lost their seats have been retired. They would
-    /// otherwise have to find each of its parts, and ask.
-    fn has_arrived(&mut self, env: &mut Env, around: &Neighbourhood) -> bool {
+    pub fn is_far(&self) -> bool {
+        !self.bearings.far_seats.is_empty()
+    }
+
+    /// Whether it can leave the line to another claim's move.
+    pub fn may_wait_to_move(&self, env: &Env) -> bool {
+        self.is_far() && self.followers.iter().all(|it| env.ring.dead_since(it.peer.id()).is_none())
+    }
+
+    /// Notes the members that are far from the span, and retires those that have lost their seats. They would otherwise
+    /// have to find each of its parts, and ask.
+    pub fn follow_far_seats(&mut self, env: &mut Env, around: &Neighbourhood) {
         let is_ring_small = around.successors.len() <= placement::window(env.cx.config.replicas.into());
         let from_pivot = |id: Id| self.span.pivot().distance_to(id);
         // The margin is for a region's return, which leaves ranges near enough to be split where they are.
@@ -134,8 +139,8 @@ impl Claim {
         let is_near = |id: Id| {
             is_ring_small || self.span.contains(id) || from_pivot(id) <= reach.saturating_add(reach / 2)
         };
-        let mut far_seats = Vec::from_iter(self.followers.iter().map(|it| it.peer.contact));
-        far_seats.retain(|seat| !is_near(seat.id()));
+        let seats = self.followers.iter().map(|it| it.peer.contact);
+        let mut far_seats = Vec::from_iter(seats.filter(|seat| !is_near(seat.id())));
         for former in self.bearings.far_seats.iter().filter(|it| self.roster.seat_of(it.id()).is_none()) {
             match self.is_proven(env) {
                 true => {
@@ -145,6 +150,5 @@ impl Claim {
             }
         }
         self.bearings.far_seats = far_seats;
-        self.bearings.far_seats.is_empty()
     }
 }

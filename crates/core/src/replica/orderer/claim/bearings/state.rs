@@ -47,7 +47,7 @@ pub struct Bearings {
     pub best: (u64, Time),
     /// Those that the best holders were last chosen from.
     pub candidates: Vec<Peer>,
-    /// While it waits to be split: the members that are far from it, and those that were and have yet to be retired.
+    /// The members that are far from the span, and those that were and have yet to be retired.
     pub far_seats: Vec<Contact>,
     pub reboot: Option<Reboot>,
     /// A hash of the circumstances in which full nodes were last asked, since when they stand, and when to ask again.

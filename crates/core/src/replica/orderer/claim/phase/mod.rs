@@ -45,6 +45,8 @@ pub(in crate::replica::orderer) struct Common<'a> {
     pub requests: &'a mut Requests,
     pub candidates: &'a mut Candidates,
     pub is_resigning: bool,
+    /// False while the line has room for only one far claim's move, and that is another's.
+    pub may_move: bool,
     pub seal_patience: Duration,
 }
 
@@ -91,10 +93,17 @@ impl Claim {
             // A crash would leave a seat blank that named a run which is not yet on the disk.
             Phase::Leading if env.disk.history.has_this_run() || !kept("an-orderer-waits-for-its-run") => {
                 if let Some(around) = self.neighbourhood(env) {
+                    self.follow_far_seats(env, &around);
                     if let parts @ Some(_) = self.split(env, &around) {
                         return parts;
+                    } else if common.may_move || !self.may_wait_to_move(env) {
+                        self.steer(
+                            env,
+                            common.candidates,
+                            &around,
+                            common.requests.sessions.incarnation_due(),
+                        );
                     }
-                    self.steer(env, common.candidates, &around, common.requests.sessions.incarnation_due());
                 }
             }
             _ => {}
