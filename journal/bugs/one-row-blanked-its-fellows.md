@@ -20,5 +20,15 @@ A postmark names no life, so the sum has two halves: one for the run and its lif
 An edit can still blank nodes in the seconds after their upgrade, which stops a range if most of its members are upgraded at once.
 
 **Test.** `altered_notes_of_its_fellows_unseat_none_of_them`, before and after the switch.
+The script that found it looks for notes of two fields, and would now change nothing. With that pattern mended, and a check that it changes the row, it passes on real processes.
 
 **Cost.** 5 to 7 bytes in each postmark to a fellow, 22 in a pulse, 11 in each saved note, and two hashes for each synced batch and each pulse.
+
+The longer postmarks redrew every simulated seed, and four tests then missed. None was changed.
+
+| test | what is known |
+| --- | --- |
+| Seed 251 | In a storm of joins and leaves, a newcomer's write must name its range's epoch, which changed seven times in 7 s. It was refused. |
+| `the_side_of_a_deposed_orderer` | A write is refused 1 s after a cut heals. Without this change, 7 of 200 reshuffles fail so. |
+| `a_flooded_orderer_does_not_take_its_line_for_slow` | One seed of 60 missed. It was not traced. |
+| `each_side_of_a_cut_keeps_a_time` | A snare never fired, which none of 30 reshuffles showed again. It was not traced. |

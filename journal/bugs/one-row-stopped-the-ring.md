@@ -16,4 +16,6 @@ Saved word above 2^62 is dropped, and the walk takes a higher epoch only from tw
 
 **Tests.** `crates/sim/tests/false_word.rs`, `crates/model/src/lore.rs`, and the last stories of `long_shots/tidings.rs`.
 
+On real processes, the test that found it now passes with a member, with a gateway, and with a low epoch. A ring of nine on 0.5.0 was also stopped by that row, upgraded, recovered and taken past the switch, and served all 200 records (one run).
+
 **Cost.** See the decision. The row `Meta::Mandates`, the message `Tidings::Caveat`, and a notice are new, and so are optional fields in orders, holds, pledges, news and prefaces.

@@ -64,6 +64,7 @@ These are what a program can add. Until the ring requires 0.5.1, the first four 
 | `Tell`: the time | Move the ring's clock | **Second word:** two hosts | |
 | A timeline, in a `Tell`, a promise or a handover | Void writes, or use up the ranks | | No guard |
 | `Erase` | Remove set-aside and cached records | Not from a read-only node | It has no signature. |
+| `Erasures` | Pass such orders on, and say that a node has left | | No signature or second word |
 | `Inspected` | Mislead `check` and `recover` | As the row on statuses. Two nodes must show a recovery that is signed for. | One status can make a range look lost. |
 | The overlay's, `Neighbours`, `SteersBy`, `Opinion`, `Lagging`, `Hot`, soundings, relaying | Move ranges, and slow requests | They are hints, which cost time and no answer. | |
 

@@ -256,10 +256,14 @@ fn a_party_stands_still_only_for_the_signed_agent() -> Checked {
     Ok(())
 }
 
-/// One member of five comes back with edited slots, just as another dies. So it is asked for its promise unswept.
-/// Returns all that the sound members then hold.
+/// Returns all that the sound members have held. Only in some seeds is the edited member among the first to answer.
 fn elect_beside(edit: fn(&mut Holding)) -> Checked<Vec<Holding>> {
-    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..5)?;
+    Ok((1..=8).into_par_iter().map(|seed| elect_once(seed, edit)).collect::<Checked<Vec<_>>>()?.concat())
+}
+
+/// One member of five comes back with edited slots, just as another dies. So it is asked for its promise unswept.
+fn elect_once(seed: u64, edit: fn(&mut Holding)) -> Checked<Vec<Holding>> {
+    let mut ring = Ring::formed(seed, Settings { replicas: 5, ..Settings::default() }, 0..5)?;
     ring.fill(KEYS)?;
     ring.run_for(10 * SECOND)?;
     let boots = |ring: &mut Ring| [0, 3, 4].map(|m| ring.world.machines[m].status().map(|it| it.me.boot));
