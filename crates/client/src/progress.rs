@@ -13,6 +13,7 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Progress {
     bar: ProgressBar,
     logged: Instant,
+    is_silent: bool,
 }
 
 impl Progress {
@@ -25,11 +26,16 @@ impl Progress {
         Progress::styled("{spinner} {msg}")
     }
 
+    /// For a rehearsal, whose notes would come twice.
+    pub fn silent() -> Progress {
+        Progress { bar: ProgressBar::hidden(), logged: Instant::now(), is_silent: true }
+    }
+
     fn styled(template: &str) -> Progress {
         let style = ProgressStyle::with_template(template).expect("the templates are constants");
         let bar = ProgressBar::new(STEPS).with_style(style).with_finish(ProgressFinish::AndClear);
         bar.enable_steady_tick(Duration::from_millis(200));
-        Progress { bar, logged: Instant::now() }
+        Progress { bar, logged: Instant::now(), is_silent: false }
     }
 
     pub fn update(&mut self, share: Option<f64>, message: String) {
@@ -43,7 +49,9 @@ impl Progress {
     }
 
     pub fn note(&self, line: &str) {
-        self.suspend(|| words::note(line));
+        if !self.is_silent {
+            self.suspend(|| words::note(line));
+        }
     }
 
     /// Takes the bar off the screen while `work` prints.

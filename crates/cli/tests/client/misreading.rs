@@ -418,6 +418,26 @@ fn nothing_is_deleted_by_an_export_that_is_cut_or_damaged() {
 }
 
 #[test]
+fn nothing_is_deleted_by_a_cut_export_that_has_no_marks() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 400)).exits(0);
+    let keys = shell.run("export --keys-only").exits(0).text();
+    let of_0_4_1 = crate::shell::unmarked(&shell.run("export").exits(0).text());
+    for whole in [&keys, &of_0_4_1] {
+        let lines = Vec::from_iter(whole.split_inclusive('\n'));
+        shell.write("list", lines[..200].concat());
+        shell.run("delete --from list").exits(2).says("cut short");
+        shell.write("list", lines[..100].concat() + &lines[300..].concat());
+        shell.run("delete --from list").exits(2).says("are missing");
+    }
+    assert_eq!(node.world().records.len(), 400);
+    shell.run("delete --from list --ignore-manifest").exits(0).says("200 keys");
+    shell.write("list", keys);
+    shell.run("delete --from list").exits(0);
+    assert_eq!(node.world().records.len(), 0);
+}
+
+#[test]
 fn a_file_that_is_rewritten_during_its_import_is_named() {
     let (node, shell) = StandIn::start();
     shell.write("in", records("k", 2));

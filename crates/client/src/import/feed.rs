@@ -214,6 +214,8 @@ pub struct Feed {
     /// The place after the latest record.
     pub mark: Mark,
     pub audit: Audit,
+    /// At the input's end: why it is no whole export.
+    pub doubt: Option<String>,
 }
 
 impl Feed {
@@ -244,6 +246,7 @@ impl Feed {
             lacks_base,
             mark: Mark::default(),
             audit,
+            doubt: None,
         })
     }
 
@@ -326,6 +329,7 @@ impl Feed {
         self.progress.note(&format!(
             "{doubt} If that is meant, keep an export's manifest beside it, or pass --ignore-manifest."
         ));
+        self.doubt = Some(doubt);
     }
 
     fn take_line(&mut self, line: u64, parsed: Parsed) {

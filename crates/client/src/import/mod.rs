@@ -38,7 +38,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::Exit;
 use crate::backup::{Change, Line, Manifest, Part, Pinned, Seen, Trust, prefix_parser};
 use crate::http::Client;
-use crate::input::{Format, InputOptions, Reader};
+use crate::input::{Format, InputOptions};
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json, print_lines};
@@ -178,16 +178,16 @@ pub async fn apply_file(client: Client, mut job: Job, ignore_base: bool, json: b
 
 /// Part of a backup is worth storing, but a damaged list may name other keys than those that are meant to go.
 fn ensure_whole(file: &Pinned, job: &Job) -> anyhow::Result<()> {
+    let mut source = Source::piped(file.whole());
+    source.may_end_early = true;
     // The next reading reports whatever stops this one.
-    let Ok(mut reader) = Reader::new(file.whole(), &job.file, &job.input) else { return Ok(()) };
-    let end = std::iter::repeat_with(|| reader.next_line()).find(|next| !matches!(next, Ok(Some(_))));
-    match reader.export_fault().filter(|_| matches!(end, Some(Ok(None)))) {
-        Some(fault) => {
-            bail!(
-                "{} is an export that {fault}. To use it all the same, pass --ignore-manifest",
-                job.file.display()
-            )
-        }
+    let Ok(mut rehearsal) = Feed::new(source, job, Progress::silent()) else { return Ok(()) };
+    while let Ok(Some(_)) = rehearsal.next() {}
+    match rehearsal.doubt {
+        Some(doubt) => bail!(
+            "nothing was deleted by {}. {doubt} To use it all the same, pass --ignore-manifest",
+            job.file.display()
+        ),
         None => Ok(()),
     }
 }
