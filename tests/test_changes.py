@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -386,12 +387,42 @@ def test_revert_counts_no_age_by_a_wrong_clock(named: Node, key: str, tmp_path: 
     assert named.http("GET", f"/v1/keys/{key}", None, signed("admin")).body == b"spam"
 
 
+def without_sums(file: Path) -> bytes:
+    return re.sub(rb',"sum":"\w+"}', b"}", file.read_bytes())
+
+
+@pytest.mark.parametrize("damaged", [b"good", b"spam"])
+@pytest.mark.parametrize("is_blanked", [False, True])
+def test_a_damaged_line_is_named_and_costs_only_itself(
+    named: Node, key: str, tmp_path: Path, damaged: bytes, is_blanked: bool
+) -> None:
+    archived(named, key, tmp_path / "a")
+    for writer, values in (("editor", (b"good", b"fine")), ("vandal", (b"spam", b"junk"))):
+        for name, value in zip((f"{key}/hit", f"{key}/spared"), values, strict=True):
+            assert named.http("PUT", f"/v1/keys/{name}", value, signed(writer)).status < 300
+        revert = archived(named, key, tmp_path / "a")
+    (file,) = (tmp_path / "a").glob("changes-*")
+    sound, flipped = file.read_bytes(), damaged.capitalize()
+    assert damaged in sound
+    spoil = (lambda it: b" " * len(it[0])) if is_blanked else (lambda it: it[0].replace(damaged, flipped))
+    file.write_bytes(re.sub(b'.*"' + damaged + b'".*', spoil, sound))
+
+    history = as_admin(named.url, "history", f"{key}/hit", f"--archive={tmp_path / 'a'}")
+    shown = {change["value"].encode() for change in lines(history.stdout.encode())}
+    assert (history.returncode, shown) == (4, {b"good", b"spam"} - {damaged})
+    reverted = as_admin(named.url, *revert)
+    assert reverted.returncode == 4
+    assert all("is damaged at byte" in ran.stderr for ran in (history, reverted))
+    held = [named.http("GET", f"/v1/keys/{key}/{it}", None, signed("admin")).body for it in ("hit", "spared")]
+    assert held == [b"spam", b"fine"]
+
+
 def test_revert_names_a_change_whose_time_is_in_doubt(named: Node, key: str, tmp_path: Path) -> None:
     revert = write_in_turn(named, key, tmp_path / "a", ("editor", b"good"), ("vandal", b"spam"))
     (file,) = (tmp_path / "a").glob("changes-*")
-    cursor = json.loads((tmp_path / "a/cursor.json").read_text())
+    cursor = json.loads(without_sums(tmp_path / "a/cursor.json"))
     # As a ring dates it whose clocks are two hours apart.
-    doubted = file.read_bytes().replace(b'"writer":"vandal"', b'"time_doubt":7200,"writer":"vandal"')
+    doubted = without_sums(file).replace(b'"writer":"vandal"', b'"time_doubt":7200,"writer":"vandal"')
     cursor["end"]["offset"] = file.write_bytes(doubted)
     (tmp_path / "a/cursor.json").write_text(json.dumps(cursor))
     for since, code, held in (("0s", 4, b"spam"), ("1h", 4, b"spam"), ("3h", 0, b"good")):

@@ -7,7 +7,6 @@ import json
 import os
 import shutil
 import socket
-import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -186,16 +185,3 @@ def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
             past_it = served_a_second(100_000, 100_001, 100_002)
             with the_bug():
                 assert past_it >= 0.8 * at_the_limit
-
-
-def test_a_flipped_bit_in_an_archive_passes_for_the_value(node: Node, key: str, tmp_path: Path) -> None:
-    assert node.http("PUT", f"/v1/keys/{key}", b"the year 1871").status == 201
-    run(RINGKEEP, "follow", f"--node={node.url}", f"--prefix={key}", f"--out={tmp_path}", "--all", "--once")
-    file = tmp_path / "changes-000001.jsonl"
-    assert b"the year 1871" in file.read_bytes()
-    file.write_bytes(file.read_bytes().replace(b"the year 1871", b"the year 1971"))
-    history = subprocess.run(
-        [RINGKEEP, "history", key, f"--archive={tmp_path}"], capture_output=True, check=False
-    )
-    with the_bug():
-        assert b"the year 1971" not in history.stdout

@@ -8,4 +8,4 @@
 | An archive's file that was cut between two lines was read as whole. | An index that disagrees was only ignored. | A file before the last must have a full one's length. | `what_a_kill_leaves_is_ignored_and_then_cut_off_in_every_file` |
 | A clock that was set ahead shortened the wait for a killed run's writes, which could then land on newer ones. | The checkpoint's age went by the wall clock alone. | It notes the machine's uptime too, and the lesser age counts. | `a_clock_that_is_set_ahead_does_not_shorten_the_wait_for_a_killed_run` |
 
-**What is left.** A file ends with the reply that fills it, so a cut between lines of that last reply goes unnoticed. An archive's lines have no checksum, so a bit that its disk flips within a value is put back by `revert`.
+**What is left.** A file ends with the reply that fills it, so a cut between lines of that last reply goes unnoticed. An archive's lines had no checksum, so a bit that its disk flipped within a value was put back by `revert`. [That is mended](a-flipped-bit-in-an-archive.md).

@@ -72,3 +72,18 @@ fn a_line_that_has_lost_its_key_keeps_no_value_unnoticed() {
     shell.write(FIRST, sound.replace(line_of("SECRET"), keyless.trim_end()));
     erase(shell, "doomed").exits(2).says("is damaged at byte");
 }
+
+#[test]
+fn an_erasure_leaves_sound_lines_sound_beside_one_that_is_filled_with_spaces() {
+    let Ring { shell, nodes: _nodes } = &archive_of("key,value\ndoomed,SECRET\nother,KEPT\nhit,LOST\n");
+    erase(shell, "doomed").exits(0);
+    shell.run("history doomed --archive archive").exits(0).says("has been erased");
+
+    let lines = shell.read(FIRST).replace(r#""hit""#, r#""hiu""#);
+    shell.write(FIRST, &lines);
+    erase(shell, "hit").exits(2).says("is damaged at byte");
+    let damaged = lines.lines().find(|line| line.contains("LOST")).unwrap();
+    shell.write(FIRST, lines.replace(damaged, &" ".repeat(damaged.len())));
+    erase(shell, "hit").exits(0);
+    shell.run("history other --archive archive").exits(4).says("KEPT").says("is damaged at byte");
+}

@@ -3,9 +3,10 @@
 //! Lines are synced before the cursor that counts them replaces the last. So a kill leaves at most a tail that readers
 //! ignore, and that the next run cuts off and is sent again.
 
-use std::collections::HashSet;
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -15,22 +16,22 @@ use ringkeep_core::{FeedStart, Since};
 use ringkeep_json::{Blob, parse_cursor};
 use serde::{Deserialize, Serialize};
 
-use super::Line;
 use super::index::{Index, REREAD, hash_of};
+use super::{Line, sums};
 use crate::checkpoint::behind_links;
+use crate::words;
 
 const FORMAT: u32 = 1;
 const CURSOR_FILE: &str = "cursor.json";
 /// Locked by whoever changes the files of lines. Its length counts the scrubs.
 const TURN_FILE: &str = "turn";
 const SEGMENT_LEN: u64 = if cfg!(test) { 400 } else { 256 << 20 };
-/// No line that `follow` writes is longer.
-pub(super) const LINE_LEN_MAX: u64 = 8 << 20;
+const DAMAGED_NAMED_MAX: usize = 20;
 /// For a run that has just been killed to let go.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 
 /// Where a line begins, or the archive ends.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Spot {
     segment: u32,
     offset: u64,
@@ -77,7 +78,7 @@ fn load_place(folder: &Path) -> anyhow::Result<Option<Place>> {
     let path = folder.join(CURSOR_FILE);
     let place: Place = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        read => serde_json::from_slice(&read.with_context(|| format!("can't read {}", path.display()))?)
+        read => sums::parse(&read.with_context(|| format!("can't read {}", path.display()))?)
             .with_context(|| format!("{} is damaged; follow into another folder", path.display()))?,
     };
     ensure!(
@@ -229,7 +230,9 @@ impl Writer {
     }
 
     fn save(&mut self, place: Place) -> anyhow::Result<()> {
-        Ok(replace(&self.folder.join(CURSOR_FILE), &serde_json::to_vec(self.place.insert(place))?)?)
+        let mut line = Vec::new();
+        sums::write(self.place.insert(place), &mut line);
+        Ok(replace(&self.folder.join(CURSOR_FILE), &line)?)
     }
 
     fn write_unless_scrubbed(&mut self, end: Spot, lines: &[u8]) -> anyhow::Result<Option<Spot>> {
@@ -251,8 +254,8 @@ impl Writer {
             };
             let mut index = Index::default();
             // Damage there is for its readers to report, and must not stop the following.
-            let add = |spot: Spot, line| {
-                index.add(spot.offset, &line);
+            let add = |spot: Spot, line: Option<Line>| {
+                index.add(spot.offset, &line.context("an index would hide that line")?);
                 Ok(())
             };
             if full.scan(add).is_ok() {
@@ -287,24 +290,23 @@ impl Segment {
         ))
     }
 
-    /// Also returns its length.
-    fn next_line(&self, reader: &mut BufReader<File>, offset: u64) -> anyhow::Result<(Line, u64)> {
-        let mut bytes = Vec::new();
-        let len = reader.take(LINE_LEN_MAX).read_until(b'\n', &mut bytes)? as u64;
-        let line = Line::parse(&bytes)
-            .with_context(|| format!("{} is damaged at byte {offset}", self.path.display()));
-        Ok((line?, len))
+    /// The line, unless it is damaged, and its length.
+    fn next_line(&self, reader: &mut BufReader<File>) -> anyhow::Result<(Option<Line>, u64)> {
+        let (name, mut bytes) = (self.path.display(), Vec::new());
+        let line = Line::read(reader, &mut bytes).with_context(|| format!("can't read {name}"))?;
+        ensure!(!bytes.is_empty(), "{name} has been cut short");
+        Ok((line, bytes.len() as u64))
     }
 
-    fn line_at(&self, reader: &mut BufReader<File>, offset: u64) -> anyhow::Result<Line> {
+    fn line_at(&self, reader: &mut BufReader<File>, offset: u64) -> anyhow::Result<Option<Line>> {
         reader.seek(SeekFrom::Start(offset))?;
-        Ok(self.next_line(reader, offset)?.0)
+        Ok(self.next_line(reader)?.0)
     }
 
-    fn scan(&self, mut visit: impl FnMut(Spot, Line) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    fn scan(&self, mut visit: impl FnMut(Spot, Option<Line>) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let (mut reader, mut offset) = (self.open()?, 0);
         while offset < self.len {
-            let (line, len) = self.next_line(&mut reader, offset)?;
+            let (line, len) = self.next_line(&mut reader)?;
             visit(Spot { segment: self.number, offset }, line)?;
             offset += len;
         }
@@ -320,22 +322,12 @@ impl Segment {
     }
 }
 
-fn scan<'a>(
-    mut segments: impl Iterator<Item = &'a Segment>,
-    mut visit: impl FnMut(Line),
-) -> anyhow::Result<()> {
-    segments.try_for_each(|segment| {
-        segment.scan(|_, line| {
-            visit(line);
-            Ok(())
-        })
-    })
-}
-
-/// The archive as it was when it was opened, whether or not `follow` goes on.
+/// The archive as it was when it was opened, whether or not `follow` goes on. A damaged line counts as a missing one.
 pub struct Reader {
     pub place: Place,
     segments: Vec<Segment>,
+    /// The last of those that have been met.
+    damaged: RefCell<BTreeSet<Spot>>,
 }
 
 impl Reader {
@@ -358,12 +350,52 @@ impl Reader {
             Ok(Segment { path, number, len: if number == last { offset } else { len } })
         };
         let segments = (first..=last).filter(|number| *number < last || offset > 0).map(segment);
-        Ok(Reader { place, segments: segments.collect::<anyhow::Result<_>>()? })
+        Ok(Reader { place, segments: segments.collect::<anyhow::Result<_>>()?, damaged: RefCell::default() })
+    }
+
+    fn note_if_damaged(&self, spot: Spot, line: Option<Line>) -> Option<Line> {
+        if line.is_none() {
+            let mut damaged = self.damaged.borrow_mut();
+            damaged.insert(spot);
+            if damaged.len() > DAMAGED_NAMED_MAX {
+                damaged.pop_first();
+            }
+        }
+        line
+    }
+
+    /// Names the damaged lines that have been met, and returns whether one may be a change from that time on.
+    pub fn report_damage(&self, since: SystemTime) -> anyhow::Result<bool> {
+        let (damaged, mut is_recent) = (self.damaged.borrow(), false);
+        for &spot in damaged.iter() {
+            let (name, offset) = (self.segment_of(spot)?.path.display(), spot.offset);
+            words::note(&format!(
+                "{name} is damaged at byte {offset}, so the change on that line is left out."
+            ));
+            is_recent |= self.written_by(spot)? >= since;
+        }
+        if damaged.len() == DAMAGED_NAMED_MAX {
+            words::note("Earlier lines may be damaged too.");
+        }
+        Ok(is_recent)
+    }
+
+    fn scan<'a>(
+        &self,
+        mut segments: impl Iterator<Item = &'a Segment>,
+        mut visit: impl FnMut(Line),
+    ) -> anyhow::Result<()> {
+        segments.try_for_each(|segment| {
+            segment.scan(|spot, line| {
+                self.note_if_damaged(spot, line).map(&mut visit);
+                Ok(())
+            })
+        })
     }
 
     /// Visits the changes from a time on, and some earlier ones.
     pub fn scan_since(&self, time: SystemTime, visit: impl FnMut(Line)) -> anyhow::Result<()> {
-        scan(self.segments.iter().filter(|it| it.may_reach(time)), visit)
+        self.scan(self.segments.iter().filter(|it| it.may_reach(time)), visit)
     }
 
     /// Visits the rereads and the changes of some keys, in order, among a few of other keys.
@@ -373,6 +405,8 @@ impl Reader {
         mut visit: impl FnMut(Spot, Line) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let hashes: HashSet<u64> = keys.map(hash_of).chain([REREAD]).collect();
+        let mut visit =
+            |spot, line| self.note_if_damaged(spot, line).map_or(Ok(()), |line| visit(spot, line));
         for segment in &self.segments {
             let Some(index) = segment.index() else {
                 segment.scan(&mut visit)?;
@@ -396,7 +430,7 @@ impl Reader {
         // The ring's clocks may be ahead of the file's.
         let mut is_reached = false;
         let unsure = Some(oldest).filter(|it| it.may_reach(time));
-        scan(unsure.into_iter(), |line| {
+        self.scan(unsure.into_iter(), |line| {
             is_reached |= matches!(line, Line::Change(it) if it.may_be_from(time))
         })?;
         Ok(is_reached)
@@ -415,7 +449,8 @@ impl Reader {
 
     pub fn line_at(&self, spot: Spot) -> anyhow::Result<Line> {
         let segment = self.segment_of(spot)?;
-        segment.line_at(&mut segment.open()?, spot.offset)
+        let line = segment.line_at(&mut segment.open()?, spot.offset)?;
+        line.with_context(|| format!("{} is damaged at byte {}", segment.path.display(), spot.offset))
     }
 }
 
@@ -445,6 +480,53 @@ mod tests {
         };
         Reader::open(folder).unwrap().find([key.as_bytes()].into_iter(), note).unwrap();
         found
+    }
+
+    /// As a reader finds them, and how many are damaged.
+    fn lines_in(folder: &Path) -> (Vec<Vec<u8>>, usize) {
+        let (reader, mut lines) = (Reader::open(folder).unwrap(), Vec::new());
+        let note = |line: Line| {
+            lines.push(Vec::new());
+            line.write(lines.last_mut().unwrap());
+        };
+        reader.scan_since(UNIX_EPOCH, note).unwrap();
+        (lines, reader.damaged.into_inner().len())
+    }
+
+    #[test]
+    fn no_flipped_bit_changes_a_line_unnoticed_or_costs_another() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folder, mut bytes) = (folder.path(), Vec::new());
+        let reread = super::super::Reread { span: ringkeep_core::Span::ALL.into(), forgotten_until: None };
+        let change = |key| Line::Change(serde_json::from_slice(&line(key, 1)).unwrap());
+        for line in [change("a"), Line::Reread(reread), change("erased"), change("*J")] {
+            sums::write(&line, &mut bytes);
+        }
+        Writer::open(folder).unwrap().append(&bytes, &None, "c").unwrap();
+        assert_eq!(super::super::scrub::scrub(folder, &[Blob("erased".into())]).unwrap(), 1);
+        let (path, (sound, 0)) = (segment_path(folder, 1), lines_in(folder)) else { panic!("damaged") };
+        let bytes = fs::read(&path).unwrap();
+        let flipped = |bytes: &[u8], bit: usize| {
+            let mut bytes = bytes.to_vec();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes
+        };
+        for bit in 0..bytes.len() * 8 {
+            fs::write(&path, flipped(&bytes, bit)).unwrap();
+            let ((found, damaged), mut rest) = (lines_in(folder), sound.clone());
+            if damaged > 0 {
+                rest.remove(memchr::memchr_iter(b'\n', &bytes[..bit / 8]).count());
+            }
+            assert_eq!(found, rest, "bit {bit}");
+        }
+
+        let path = folder.join(CURSOR_FILE);
+        let place = || load_place(folder).ok().map(|place| serde_json::to_string(&place).unwrap());
+        let (bytes, sound) = (fs::read(&path).unwrap(), place().unwrap());
+        for bit in 0..bytes.len() * 8 {
+            fs::write(&path, flipped(&bytes, bit)).unwrap();
+            assert!(place().is_none_or(|it| it == sound), "bit {bit}");
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use ringkeep_json::{Blob, CURSOR_ALL, Changes, ChangesRequest};
 
 use super::archive::{Place, Writer};
 use super::source::Source;
-use super::{Line, TROUBLE_INTERVAL, describe_lag};
+use super::{Line, TROUBLE_INTERVAL, describe_lag, sums};
 use crate::backup::prefix_parser;
 use crate::http::Client;
 use crate::retry::Interrupts;
@@ -80,11 +80,12 @@ async fn follow(client: Client, args: Args) -> anyhow::Result<Exit> {
             (source.next(request, patience).await?, Vec::new(), Vec::new());
         let is_last = args.once && reply.caught_up;
         for line in Line::take_from(&mut reply) {
-            let start = lines.len();
-            line.write(&mut lines);
+            if archive.is_some() {
+                sums::write(&line, &mut lines);
+            }
             // In what is printed, a key only moves forward.
-            if !args.quiet && !matches!(line, Line::Change(change) if change.replaced) {
-                shown.extend_from_slice(&lines[start..]);
+            if !args.quiet && !matches!(&line, Line::Change(change) if change.replaced) {
+                line.write(&mut shown);
             }
         }
         let Changes { cursor: next, lagging, .. } = reply;

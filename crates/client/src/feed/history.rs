@@ -96,6 +96,7 @@ pub async fn run(_: Client, args: Args, _: bool) -> anyhow::Result<Exit> {
         }
         Ok(())
     })?;
+    let is_damaged = archive.report_damage(SystemTime::UNIX_EPOCH)?;
     match last {
         None if let Some(prefix) = archive.place.prefix.filter(|it| !key.starts_with(&it.0)) => {
             words::note(&format!("the archive follows only the keys under {}", words::quoted(&prefix.0)));
@@ -106,5 +107,9 @@ pub async fn run(_: Client, args: Args, _: bool) -> anyhow::Result<Exit> {
         }
         Some(_) => {}
     }
-    Ok(if last.is_some() { Exit::Done } else { Exit::MissingKey })
+    Ok(match last {
+        _ if is_damaged => Exit::Problems,
+        Some(_) => Exit::Done,
+        None => Exit::MissingKey,
+    })
 }

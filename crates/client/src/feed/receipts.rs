@@ -2,13 +2,15 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::path::Path;
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use ringkeep_json::Blob;
 use serde::{Deserialize, Serialize};
+
+use super::sums;
 
 const FILE: &str = "reverted.jsonl";
 
@@ -25,7 +27,7 @@ pub(super) struct Receipt {
 /// All of each key's. One that can't be read only leaves its key in doubt.
 pub(super) fn load(archive: &Path) -> HashMap<Bytes, Vec<Receipt>> {
     let bytes = fs::read(archive.join(FILE)).unwrap_or_default();
-    let receipts = bytes.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice::<Receipt>);
+    let receipts = bytes.split(|byte| *byte == b'\n').filter_map(sums::parse::<Receipt>);
     let mut by_key = HashMap::<_, Vec<_>>::new();
     for receipt in receipts {
         by_key.entry(receipt.key.0.clone()).or_default().push(receipt);
@@ -37,10 +39,7 @@ pub(super) fn save(archive: &Path, receipts: &[Receipt]) -> io::Result<()> {
     if receipts.is_empty() {
         return Ok(());
     }
-    let mut file = BufWriter::new(File::options().append(true).create(true).open(archive.join(FILE))?);
-    for receipt in receipts {
-        serde_json::to_writer(&mut file, receipt)?;
-        file.write_all(b"\n")?;
-    }
-    file.flush()
+    let mut lines = Vec::new();
+    receipts.iter().for_each(|receipt| sums::write(receipt, &mut lines));
+    File::options().append(true).create(true).open(archive.join(FILE))?.write_all(&lines)
 }

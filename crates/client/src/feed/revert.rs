@@ -318,6 +318,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         plan.write_all(&line)?;
         planned += 1;
     }
+    let is_damaged = archive.report_damage(args.since.time)?;
     let blind_spans = coverage.doubts().inspect(|doubt| words::note(doubt)).count() as u64;
     let besides = if blind_spans > 0 {
         format!(", besides {}", words::count(blind_spans, "span"))
@@ -362,11 +363,8 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         words::note(&format!("Another run may doubt these keys, as the archive can't note them: {error}"));
     }
     let exit = exit?;
-    Ok(if exit == Exit::Done && (doubtful + blind_spans > 0 || news.is_lagging || narrower.is_some()) {
-        Exit::Problems
-    } else {
-        exit
-    })
+    let may_have_missed = blind_spans > 0 || is_damaged || news.is_lagging || narrower.is_some();
+    Ok(if exit == Exit::Done && (doubtful > 0 || may_have_missed) { Exit::Problems } else { exit })
 }
 
 #[test]

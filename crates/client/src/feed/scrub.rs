@@ -5,22 +5,24 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek};
+use std::io::{self, BufReader, ErrorKind, Read, Seek};
 use std::os::unix::fs::{MetadataExt, fchown};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, bail};
 use ringkeep_json::{Blob, Change};
 
-use super::Line;
-use super::archive::{LINE_LEN_MAX, Turn};
+use super::archive::Turn;
+use super::sums::{self, Sum};
+use super::{BEFORE_KEY, Line};
 use crate::backup::dependents::{files_in, is_named};
 use crate::checkpoint::{behind_links, folder_of, sync_name};
 
 /// The extension of a draft. It was the whole name in release 0.5.0.
 const DRAFT: &str = "erasing";
-const BEFORE_KEY: &[u8] = br#"{"key":"#;
 const AFTER_KEY: &[u8] = br#","version":"#;
+
+type Keys = HashSet<bytes::Bytes>;
 
 /// Fails unless the folder can be scrubbed.
 pub fn check(folder: &Path) -> anyhow::Result<()> {
@@ -41,8 +43,8 @@ fn remove_draft(draft: &Path) -> io::Result<()> {
 
 /// Returns how many values it took out.
 pub fn scrub(folder: &Path, keys: &[Blob]) -> anyhow::Result<u64> {
-    let written = keys.iter().map(serde_json::to_vec).collect::<Result<HashSet<_>, _>>()?;
-    let (mut count, mut segment, mut damage) = (0, 0, None::<(PathBuf, u64)>);
+    let wanted = Keys::from_iter(keys.iter().map(|key| key.0.clone()));
+    let (mut count, mut segment, mut damage) = (0, 0, None);
     let turn = Turn::take(folder)?;
     turn.announce_scrub()?;
     // One that a kill has left may outlast its file.
@@ -56,15 +58,15 @@ pub fn scrub(folder: &Path, keys: &[Blob]) -> anyhow::Result<u64> {
     loop {
         let turn = Turn::take(folder)?;
         let Some((number, path)) = turn.next_file_with(segment, keys)? else { break };
-        let found = scrub_file(&path, &written, |offset| turn.counts(number, offset))
+        let found = scrub_file(&path, &wanted, |offset| turn.counts(number, offset))
             .with_context(|| format!("can't erase from {}", path.display()))?;
         (count, segment) = (count + found.values, number + 1);
-        damage = damage.or(found.damaged_at.map(|offset| (path, offset)));
+        damage = damage.or(found.damaged.map(|line| (path, line)));
     }
     match damage {
-        Some((path, offset)) => bail!(
+        Some((path, (offset, len))) => bail!(
             "{} is damaged at byte {offset}, and that line may have a value of any key. The others are erased. \
-             Mend that line or fill it with spaces, and run the command again",
+             Mend its {len} bytes or fill them with spaces, and run the command again",
             path.display()
         ),
         None => Ok(count),
@@ -76,35 +78,45 @@ struct Found {
     /// The offset and length of each line that is to change, and what it is to have before its padding.
     changes: Vec<(u64, u64, Vec<u8>)>,
     values: u64,
-    damaged_at: Option<u64>,
+    /// The offset and length of the first damaged line that stays.
+    damaged: Option<(u64, u64)>,
 }
 
 impl Found {
-    /// `line` comes without its end.
-    fn note(&mut self, line: &[u8], offset: u64, keys: &HashSet<Vec<u8>>, is_counted: bool) {
-        let rest = line.strip_prefix(BEFORE_KEY);
-        // Within a key, a quote is escaped.
-        let key = rest.and_then(|rest| rest.get(..memchr::memmem::find(rest, AFTER_KEY)?));
-        let is_wanted = key.is_some_and(|key| keys.contains(key));
-        // Release 0.5.0 left the key of a damaged line.
-        let is_blanked = || {
-            line.trim_ascii().is_empty()
-                || rest.is_some_and(|rest| serde_json::from_slice::<Blob>(rest).is_ok())
-        };
-        let mut new = Vec::new();
-        match Line::parse(line) {
-            Ok(Line::Change(change)) if is_wanted && change.value.is_some() => {
-                Line::Change(Change { value: None, ..change }).write(&mut new);
-                new.pop();
-            }
-            Ok(_) => return,
-            Err(_) if is_blanked() => return,
-            // A kill or a power cut has torn it, perhaps so that it has no key, or the end of another's line.
-            Err(_) if is_wanted || !is_counted => {}
-            Err(_) => return self.damaged_at = self.damaged_at.or(Some(offset)),
+    /// `bytes` come without their line end.
+    fn note_sound(&mut self, line: Line, bytes: &[u8], offset: u64, keys: &Keys) {
+        let Line::Change(change) = line else { return };
+        if change.value.is_none() || !keys.contains(&change.key.0) {
+            return;
         }
-        self.values += u64::from(is_wanted);
-        self.changes.push((offset, line.len() as u64, new));
+        let (line, mut new) = (Line::Change(Change { value: None, ..change }), Vec::new());
+        // A line that had no sum may have no room for one.
+        match sums::check(bytes) {
+            Sum::Absent => line.write(&mut new),
+            _ => sums::write(&line, &mut new),
+        }
+        new.pop();
+        self.values += 1;
+        self.changes.push((offset, bytes.len() as u64, new));
+    }
+
+    fn note_damaged(&mut self, bytes: &[u8], offset: u64, keys: &Keys, is_counted: bool) {
+        let (rest, len) = (bytes.strip_prefix(BEFORE_KEY), bytes.len() as u64);
+        let parse = |key| serde_json::from_slice::<Blob>(key).ok();
+        // Release 0.5.0 left the key of a damaged line.
+        if bytes.trim_ascii().is_empty() || rest.and_then(parse).is_some() {
+            return;
+        }
+        // Within a key, a quote is escaped.
+        let key = rest.and_then(|rest| parse(&rest[..memchr::memmem::find(rest, AFTER_KEY)?]));
+        let is_wanted = key.is_some_and(|key| keys.contains(&key.0));
+        // Past the cursor a kill or a power cut has torn it, perhaps so that it has no key, or the end of another's line.
+        if is_wanted || !is_counted {
+            self.values += u64::from(is_wanted);
+            self.changes.push((offset, len, Vec::new()));
+        } else {
+            self.damaged = self.damaged.or(Some((offset, len)));
+        }
     }
 }
 
@@ -119,16 +131,21 @@ fn open_locked(path: &Path) -> io::Result<File> {
     }
 }
 
-fn scrub_file(path: &Path, keys: &HashSet<Vec<u8>>, is_counted: impl Fn(u64) -> bool) -> io::Result<Found> {
+fn scrub_file(path: &Path, keys: &Keys, is_counted: impl Fn(u64) -> bool) -> io::Result<Found> {
     let path = &behind_links(path)?;
     let (mut old, draft_path) = (open_locked(path)?, path.with_added_extension(DRAFT));
     remove_draft(&draft_path)?;
-    let (mut reader, mut line, mut offset) = (BufReader::new(&old), Vec::new(), 0);
+    let (mut reader, mut bytes, mut offset) = (BufReader::new(old.try_clone()?), Vec::new(), 0);
     let mut found = Found::default();
-    while reader.by_ref().take(LINE_LEN_MAX).read_until(b'\n', &mut line)? > 0 {
-        found.note(line.strip_suffix(b"\n").unwrap_or(&line), offset, keys, is_counted(offset));
-        offset += line.len() as u64;
-        line.clear();
+    loop {
+        let line = Line::read(&mut reader, &mut bytes)?;
+        let unended = bytes.strip_suffix(b"\n").unwrap_or(&bytes);
+        match line {
+            _ if bytes.is_empty() => break,
+            Some(line) => found.note_sound(line, unended, offset, keys),
+            None => found.note_damaged(unended, offset, keys, is_counted(offset)),
+        }
+        offset += bytes.len() as u64;
     }
     if found.changes.is_empty() {
         return Ok(found);
