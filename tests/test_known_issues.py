@@ -7,6 +7,7 @@ import json
 import os
 import shutil
 import socket
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,7 +18,7 @@ from typing import Any
 import pytest
 from harness import MIB, RINGKEEP, Node, run, running, wait_for
 from known_issue import known_issue, the_bug
-from lab import Lab, internet, is_listening
+from lab import Lab, internet, is_listening, is_sound
 
 pytestmark = known_issue
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
@@ -185,3 +186,48 @@ def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
             past_it = served_a_second(100_000, 100_001, 100_002)
             with the_bug():
                 assert past_it >= 0.8 * at_the_limit
+
+
+def cut(lab: Lab, some: list[Node], others: list[Node]) -> None:
+    pairs = [(one.http_port + 2, other.http_port + 2) for one in some for other in others]
+    lab.emulate(blocked=[*pairs, *(pair[::-1] for pair in pairs)])
+
+
+def exit_code(node: Node, *words: str) -> int:
+    return subprocess.run([RINGKEEP, *words, f"--node={node.url}"], check=False, timeout=120).returncode
+
+
+def test_a_gateway_whose_peers_restart_behind_a_cut_is_named_by_erase(lab: Lab) -> None:
+    nodes, gateway = lab.form(3)[:3], lab.add("--gateway")
+    assert nodes[0].http("PUT", "/v1/keys/k", b"UNLAWFUL").status == 201
+    aged = {"Ringkeep-Max-Age": "3600"}
+    wait_for(lambda: "age" in gateway.http("GET", "/v1/keys/k", None, aged).headers, "a cached answer")
+    cut(lab, [gateway], nodes)
+    for process in lab.processes[:3]:
+        process.kill()
+        process.wait()
+    for index in range(3):
+        lab.start(index)
+    wait_for(lambda: all(node.is_ready() for node in nodes) and is_sound(nodes[0], 3), "the restarts")
+    erased = exit_code(nodes[0], "erase", "k")
+    assert erased in (0, 4)
+    with the_bug():
+        assert erased == 4
+
+
+def test_a_cut_off_third_is_refused_a_recovery(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        lab = Lab(tmp_path, stack, replicas=7)
+        nodes = lab.form(7)
+        assert nodes[0].http("PUT", "/v1/keys/k", b"old").status == 201
+        cut(lab, nodes[:3], nodes[3:])
+        wait_for(lambda: nodes[3].http("PUT", "/v1/keys/k", b"new").status == 204, "a put on the larger side")
+
+        def has_no_quorum() -> bool:
+            check = nodes[0].http("GET", "/v1/check").json
+            return check.get("nodes") == 3 and len(check["no_quorum"]) == 7
+
+        wait_for(has_no_quorum, "the smaller side to see the cut")
+        recovered = exit_code(nodes[0], "recover", f"--data={lab.founder}", "--yes")
+        with the_bug():
+            assert recovered == 2
