@@ -201,6 +201,7 @@ def test_a_gateway_whose_peers_restart_behind_a_cut_is_named_by_erase(lab: Lab) 
     nodes, gateway = lab.form(3)[:3], lab.add("--gateway")
     assert nodes[0].http("PUT", "/v1/keys/k", b"UNLAWFUL").status == 201
     aged = {"Ringkeep-Max-Age": "3600"}
+    wait_for(gateway.is_ready, "the gateway")
     wait_for(lambda: "age" in gateway.http("GET", "/v1/keys/k", None, aged).headers, "a cached answer")
     cut(lab, [gateway], nodes)
     for process in lab.processes[:3]:
