@@ -229,6 +229,25 @@ fn an_agent_takes_only_the_order_that_was_signed() -> Checked {
     Ok(())
 }
 
+/// The order is given up, and its range comes back whole. One disk then claims that the recovery took effect.
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn known_issue_the_mandate_of_an_order_that_took_no_effect_stops_its_range() {
+    let story = || {
+        let (mut ring, order) = lost_range()?;
+        let (mandate, key) = (order.signed(signer(0)).mandate.unwrap(), ring.keys_of(1).next().unwrap());
+        ring.world.cuts.clear();
+        ring.settle()?;
+        assert!(ring.put(0, &key)?.is_ok(), "the set-up failed");
+        ring.world.crash(ODD);
+        ring.world.alter_meta(ODD, MANDATES, |_| codec::encode(&[mandate]));
+        ring.world.start(ODD);
+        ring.run_for(20 * SECOND)?;
+        ring.get(0, &key).map(|answer| assert_eq!(answer.err(), None))
+    };
+    story().expect("the set-up failed")
+}
+
 #[test]
 fn a_party_stands_still_only_for_the_signed_agent() -> Checked {
     let (mut ring, order) = lost_range()?;
