@@ -25,6 +25,8 @@ That node puts it in a *caveat* ahead of its clients' requests, and a member who
 | The node sends no request for that span | If nobody vouches for a true recovery, every node refuses a sound range for good. It is done only toward nodes of 0.5.0, which read no caveat. |
 | A new mandate wipes it out | An earlier recovery's mandate would wipe out true word of a later one. A recovery outranks it instead, and it is dropped if none could. |
 
+Word that its receiver can't check [binds its packet too](../bugs/a-new-key-hid-a-recovery.md).
+
 **Model.** `crates/model/src/lore.rs` runs the real rule on four nodes, with two recoveries, restarts, edits, lies, the switch and a retirement: 96,588 states. Each of its five clauses has a counterexample when it is taken out.
 It has no rosters. `tidings.rs` still checks what known word does to those.
 

@@ -92,6 +92,16 @@ impl Ring {
         self.world.set_authorities(authorities(self.world.authorities.keys[0][0] + 1));
     }
 
+    /// Has one running node go by another authority's key than the rest, as when a change of keys has not reached all.
+    pub fn set_authority_at(&mut self, m: usize, authority: u8) {
+        self.world.machines[m]
+            .process
+            .as_mut()
+            .expect("it runs")
+            .node
+            .set_authorities(authorities(authority));
+    }
+
     /// As `require-version 0.5.1` and `authority retire` do, but only the entry node is given the notice. Returns for how
     /// many spans.
     pub fn vouch_for_recoveries(&mut self, entry: usize) -> Checked<usize> {

@@ -84,9 +84,12 @@ impl Lore {
     /// The unproven word of a span that says more than what is known.
     pub fn caveats(&self, span: Span) -> impl Iterator<Item = (Span, u64)> {
         let words = self.unproven.within(span).filter(|_| kept("unproven-word-guards-its-own-clients"));
-        words.filter(move |(part, epoch)| {
-            part.overlap(span).is_some_and(|part| !reaches(self.known.within(part), part, *epoch))
-        })
+        words.filter(move |(part, epoch)| part.overlap(span).is_some_and(|part| !self.knows(part, *epoch)))
+    }
+
+    /// Whether it believes that all of a span has had that recovery, or a later one.
+    pub fn knows(&self, span: Span, epoch: u64) -> bool {
+        reaches(self.known.within(span), span, epoch)
     }
 
     /// Whether its own requests for a span are kept from the rosters that such a recovery has ended.

@@ -17,6 +17,7 @@ pub enum Tidings {
     /// Spans, the epochs at which they were recovered, and the proof. Once the ring requires 0.5.1, only that counts.
     #[n(2)] News(#[n(0)] Vec<(Span, u64)>, #[cbor(n(1), default, skip_if = "Vec::is_empty")] Vec<Mandate>),
     /// The same, for the spans that the rest of its packet is about. It is in each of that packet's datagrams.
+    /// What the receiver can't check still binds that packet.
     #[n(3)] Preface(#[n(0)] Vec<(Span, u64)>, #[cbor(n(1), default, skip_if = "Vec::is_empty")] Vec<Mandate>),
     /// Word that the sender can't prove. No roster that it would end may answer the requests in the rest of its packet,
     /// and it has no other effect.

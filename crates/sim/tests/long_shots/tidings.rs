@@ -230,6 +230,19 @@ fn word_with_no_mandate_keeps_a_restarted_nodes_own_clients_from_old_members() -
 }
 
 #[test]
+fn a_mandate_that_old_members_cannot_check_still_keeps_its_senders_clients_from_them() -> Checked {
+    let mut exile = Exile::begin(1, Settings { switch_0_5_1_from: Some(0), ..settings() })?;
+    exile.old.iter().for_each(|m| exile.ring.set_authority_at(*m, 1));
+    exile.recover()?;
+    let gateway = restart_behind_the_cut(&mut exile)?;
+    let (ring, key) = (&mut exile.ring, &exile.key);
+    assert!(ring.get(gateway, key)?.is_err() && ring.put(gateway, key)?.is_err());
+    assert_eq!(ring.version(1, key)?, exile.stale, "an unchecked mandate has stopped a range");
+    exile.old.iter().for_each(|m| ring.set_authority_at(*m, 0));
+    ring.finish()
+}
+
+#[test]
 fn an_operator_vouches_for_recoveries_from_before_the_switch_and_by_a_retired_key() -> Checked {
     for is_retired in [false, true] {
         let mut exile = Exile::begin(1, if is_retired { settings() } else { before_mandates() })?;

@@ -42,8 +42,8 @@ pub(crate) struct Herald {
     requires_0_5_1: bool,
     /// How much of [`Authorities::vouched`] it has.
     vouched_len: usize,
-    /// That of the packet in hand, and its sender.
-    caveat: Option<(Id, Vec<(Span, u64)>)>,
+    /// Those of the packet in hand.
+    caveats: Vec<Caveat>,
     /// Of what is known, by the sector in which each span ends.
     digests: BTreeMap<u8, u32>,
     digest: u32,
@@ -54,6 +54,14 @@ pub(crate) struct Herald {
     agreed_at: FxHashMap<Id, Time>,
     ask_at: Time,
     look_at: Time,
+}
+
+/// Word that this node can't check, and that binds only the packet which it came with.
+struct Caveat {
+    sender: Id,
+    words: Vec<(Span, u64)>,
+    /// The spans for which it binds a message.
+    reach: fn(&Message) -> Vec<Span>,
 }
 
 fn sector_of(id: Id) -> u8 {
@@ -95,14 +103,14 @@ impl Herald {
     }
 
     /// The words, while any receiver may need them, and their proof.
-    fn proven(&self, config: &Config, words: &[(Span, u64)]) -> (Vec<(Span, u64)>, Vec<Mandate>) {
+    fn proven(&self, words: &[(Span, u64)]) -> (Vec<(Span, u64)>, Vec<Mandate>) {
         let mandates = self.lore.mandates_for(words.iter().map(|(span, _)| *span));
-        (if config.requires_0_5_1 { Vec::new() } else { words.to_vec() }, mandates)
+        (if self.requires_0_5_1 { Vec::new() } else { words.to_vec() }, mandates)
     }
 
     fn send_news(&self, cx: &mut Context, to: &Contact, words: &[(Span, u64)]) {
         for words in words.chunks(NEWS_PER_DATAGRAM) {
-            let (words, mandates) = self.proven(&cx.config, words);
+            let (words, mandates) = self.proven(words);
             cx.send(to, Tidings::News(words, mandates));
         }
     }
@@ -126,7 +134,7 @@ impl Herald {
         news
     }
 
-    fn preface(&self, config: &Config, now: Time, to: Id, messages: &[Message]) -> Option<Message> {
+    fn preface(&self, now: Time, to: Id, messages: &[Message]) -> Option<Message> {
         if self.agreed_at.get(&to).is_some_and(|at| now - *at < AGREEMENT_LIFE) {
             return None;
         }
@@ -134,7 +142,7 @@ impl Herald {
         let words =
             BTreeSet::from_iter(spans.flat_map(|span| self.lore.known.within(span).take(PREFACE_WORDS_MAX)));
         (!words.is_empty() && kept("word-of-a-recovery-precedes-a-request")).then(|| {
-            let (words, mandates) = self.proven(config, &Vec::from_iter(words));
+            let (words, mandates) = self.proven(&Vec::from_iter(words));
             Tidings::Preface(words, mandates).into()
         })
     }
@@ -144,14 +152,14 @@ impl Herald {
         spans.into_iter().flat_map(|span| self.lore.caveats(span).take(PREFACE_WORDS_MAX))
     }
 
-    fn heads(&mut self, config: &Config, now: Time, to: Id, messages: &[Message]) -> Vec<Message> {
+    fn heads(&mut self, now: Time, to: Id, messages: &[Message]) -> Vec<Message> {
         let is_due =
             !self.lore.known.is_empty() && self.shown_at.get(&to).is_none_or(|at| now - *at >= SHOW_INTERVAL);
         if is_due {
             self.shown_at.insert(to, now);
         }
         let caveats = BTreeSet::from_iter(messages.iter().flat_map(|it| self.caveats(it)));
-        self.preface(config, now, to, messages)
+        self.preface(now, to, messages)
             .into_iter()
             .chain((!caveats.is_empty()).then(|| Tidings::Caveat(Vec::from_iter(caveats)).into()))
             .chain(is_due.then(|| Tidings::Digest(self.digest).into()))
@@ -188,12 +196,12 @@ impl Herald {
                 if let Message::Relay { to, message: bytes } = message
                     && let Some(inner) = Message::relayed_in(bytes).last()
                 {
-                    let heads = self.heads(&cx.config, cx.now, to.id(), &[inner]);
+                    let heads = self.heads(cx.now, to.id(), &[inner]);
                     added_len += heads.iter().map(codec::encoded_len).sum::<usize>();
                     bytes.extend(heads.iter().flat_map(codec::encode));
                 }
             }
-            let heads = self.heads(&cx.config, cx.now, to.id(), messages);
+            let heads = self.heads(cx.now, to.id(), messages);
             added_len += heads.iter().map(codec::encoded_len).sum::<usize>();
             cx.budget.add_to(&messages[0], added_len, meters_uplink);
             let postmarks = messages.iter().take_while(|it| it.is_head()).count();
@@ -202,14 +210,14 @@ impl Herald {
     }
 
     pub fn begin_packet(&mut self) {
-        self.caveat = None;
+        self.caveats.clear();
     }
 
-    /// Whether its packet's caveat rules this node out. A hub would ask the members on the sender's behalf.
+    /// Whether a caveat of its packet rules this node out. A hub would ask the members on the sender's behalf.
     pub fn declines(&self, disk: &Disk, from: &Sender, message: &Message) -> bool {
-        let Some((_, words)) = self.caveat.as_ref().filter(|(sender, _)| *sender == from.id()) else {
+        if self.caveats.is_empty() {
             return false;
-        };
+        }
         let needs_no_seat = matches!(
             message,
             Message::Entry(ToEntry::Ask { .. } | ToEntry::Peek(_)) | Message::Member(ToMember::Peek(_))
@@ -220,10 +228,14 @@ impl Herald {
                     && disk.slots.held(span).next().is_none()
                     && !self.lore.has_heard(span, epoch)
         };
-        let is_ruled_out = |asked: Span| {
-            words.iter().any(|(span, epoch)| span.overlap(asked).is_some_and(|it| may_be_ended(it, *epoch)))
-        };
-        message.requests_about().into_iter().any(is_ruled_out)
+        self.caveats.iter().filter(|it| it.sender == from.id()).any(|Caveat { words, reach, .. }| {
+            let is_ruled_out = |asked: Span| {
+                words
+                    .iter()
+                    .any(|(span, epoch)| span.overlap(asked).is_some_and(|it| may_be_ended(it, *epoch)))
+            };
+            reach(message).into_iter().any(is_ruled_out)
+        })
     }
 }
 
@@ -241,8 +253,19 @@ pub(crate) fn handle_tidings(env: &mut Env, from: &Sender, tidings: Tidings) {
         Tidings::Sectors(theirs) => {
             herald.send_news(env.cx, &from.contact, &herald.answer(from.id(), &theirs))
         }
-        Tidings::News(words, mandates) | Tidings::Preface(words, mandates) => take_in(env, &words, &mandates),
-        Tidings::Caveat(words) => herald.caveat = Some((from.id(), words)),
+        Tidings::News(words, mandates) => take_in(env, &words, &mandates),
+        Tidings::Preface(mut words, mandates) => {
+            take_in(env, &words, &mandates);
+            // The rest may be true as well: only one of the two may have heard of a new key, a retirement or the switch.
+            words.extend(mandates.iter().map(|it| (it.span, it.epoch)));
+            words.retain(|(span, epoch)| !env.herald.lore.knows(*span, *epoch));
+            if !words.is_empty() && kept("an-unchecked-preface-binds-its-packet") {
+                env.herald.caveats.push(Caveat { sender: from.id(), words, reach: Message::asks_about });
+            }
+        }
+        Tidings::Caveat(words) => {
+            herald.caveats.push(Caveat { sender: from.id(), words, reach: Message::requests_about })
+        }
     }
 }
 
