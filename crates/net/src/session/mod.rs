@@ -26,7 +26,7 @@ mod width;
 use std::net::SocketAddr;
 
 pub use ahead::{Decrypted, Decrypter};
-use datagram::{Form, Header, Opening};
+use datagram::{Form, Header, Opening, SessionId};
 pub use datagram::{from_nobody, name_of};
 use dismissal::Outdated;
 pub use envelope::{Unwrapped, introduced_by, is_wrapped, sender_of, unwrap, wrap};
@@ -265,21 +265,31 @@ impl Sessions {
         let credential = (opens && form != Form::Brief).then(|| (self.membership.credential(), self.me.addr));
         let header = Header { form, counter, sender: name_of(&self.me.key), opening, credential, cookie };
 
-        let (mut bytes, len) =
-            (std::mem::take(&mut self.scratch), form.overhead() + head.len() - 1 + body.len());
+        let len = form.overhead() + head.len() - 1 + body.len();
+        let (kind, key) =
+            (head[0] | peer.width.note_sent(len, self.own_link.is_narrow(now), now), peer.datagram_key);
+        self.lay_out((&to.key, key), (&header, session), [&[kind], &head[1..], body], len)
+    }
+
+    fn lay_out(
+        &mut self,
+        (to, key): (&NodeKey, Secret),
+        (header, session): (&Header, SessionId),
+        frame: [&[u8]; 3],
+        len: usize,
+    ) -> Option<Draft> {
+        let mut bytes = std::mem::take(&mut self.scratch);
         let out = &mut bytes;
         out.clear();
         out.reserve(len);
         header.write(out);
-        if credential.is_some() {
-            let mac = self.membership.ring_mac()?.mac(Purpose::Datagrams, &[&to.key.0, out]);
+        if header.credential.is_some() {
+            let mac = self.membership.ring_mac()?.mac(Purpose::Datagrams, &[&to.0, out]);
             out.extend(mac);
         }
         out.extend(self.shown_digest.to_be_bytes());
-        out.push(head[0] | peer.width.note_sent(len, self.own_link.is_narrow(now), now));
-        out.extend_from_slice(&head[1..]);
-        out.extend_from_slice(body);
-        Some(Draft { bytes, header_len: header.len(), nonce: (session, counter), key: peer.datagram_key })
+        frame.iter().for_each(|part| out.extend_from_slice(part));
+        Some(Draft { bytes, header_len: header.len(), nonce: (session, header.counter), key })
     }
 
     /// Forgets what has long been unused.

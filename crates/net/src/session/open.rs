@@ -119,11 +119,15 @@ impl Sessions {
         now: Tick,
     ) -> Option<Unsealed<'a>> {
         let (subject, ip) = (header.sender, ip_bytes(source.ip()));
+        let len = datagram.len();
+        let (clear, sealed) = datagram.split_at_mut(header.len());
         let known = self.peers.peek(subject).map(|(peer, _)| peer);
         let is_stranger = self.peers.peek(subject).is_none_or(|(_, used)| now > used + MAPPING_LIFE_MAX);
         let may_vouch =
             !self.membership.demands_credentials() && known.is_none_or(|peer| !peer.owes_credential);
-        if known.is_some_and(|peer| self.membership.is_shut_out(&peer.key, peer.invitation)) {
+        if let Some(peer) = known.filter(|peer| self.membership.is_shut_out(&peer.key, peer.invitation)) {
+            self.outdated =
+                self.outdated_outcast(Contact { key: peer.key, addr: source }, header, (clear, sealed));
             return Some(Unsealed::Unwelcome { subject });
         }
         let held = known.filter(|peer| peer.inbound != 0);
@@ -141,8 +145,6 @@ impl Sessions {
             cookie: this.cookies.mac(Purpose::Cookie, &bound),
         };
 
-        let len = datagram.len();
-        let (clear, sealed) = datagram.split_at_mut(header.len());
         let is_plausible = |this: &Sessions, addr: SocketAddr| {
             addr.ip() == source.ip() && this.retired.peek(session).is_none()
         };
@@ -169,7 +171,10 @@ impl Sessions {
                 if is_spared { self.peer(&credential.node(), now) } else { self.admit(credential, now) };
             let Some(peer) = peer else {
                 self.unverified = Some(SocketAddr::new(source.ip(), addr.port()));
-                return self.membership.puts_out(credential).then_some(Unsealed::Unwelcome { subject });
+                self.membership.puts_out(credential).then_some(())?;
+                let contact = Contact { key: credential.node(), addr: source };
+                self.outdated = self.outdated_outcast(contact, header, (clear, sealed));
+                return Some(Unsealed::Unwelcome { subject });
             };
             peer.key
         } else if let Some(peer) = held.filter(|peer| was_proven && (may_vouch || peer.invitation.is_some()))
@@ -244,7 +249,7 @@ impl Sessions {
         let (digest, [kind]) = (u32::from_be_bytes(take(&mut plain)?), take(&mut plain)?);
         let (kind, source) = (kind_in(kind), from.contact.addr);
         if self.known(&from.contact.key).is_some_and(|peer| self.is_outdated(peer)) {
-            self.outdated = Some(Outdated { contact: from.contact, digest });
+            self.outdated = Some(Outdated { contact: from.contact, digest, is_put_out: false });
             return None;
         }
         if authentic.ends_doubt {

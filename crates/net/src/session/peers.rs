@@ -110,13 +110,17 @@ impl Sessions {
         self.peers.peek(name_of(key)).map(|(peer, _)| peer).filter(|peer| peer.key == *key)
     }
 
+    pub(super) fn agree_datagram_key(&self, key: &NodeKey) -> Option<Secret> {
+        let (secret, me) = (self.membership.pair_secret(key)?, &self.me.key);
+        Some(secret.derive(Purpose::Pair, me.min(key), me.max(key), &[]))
+    }
+
     /// `None` if this node is not admitted yet, or the peer is shut out.
     pub(super) fn peer(&mut self, key: &NodeKey, now: Tick) -> Option<&mut Peer> {
         if self.known(key).is_none() {
-            let (secret, me) = (self.membership.pair_secret(key)?, &self.me.key);
             let mut peer = Peer {
                 key: *key,
-                datagram_key: secret.derive(Purpose::Pair, me.min(key), me.max(key), &[]),
+                datagram_key: self.agree_datagram_key(key)?,
                 invitation: None,
                 is_read_only: false,
                 was_listed: false,

@@ -49,14 +49,20 @@ fn release_before_switch(key: &NodeKey, boot: Boot) -> Release {
     if is_marked { Release::OLDEST_FELLOW } else { BEFORE_MARKS }
 }
 
+/// What a datagram shows.
+pub fn release_of_run(key: &NodeKey, boot: Boot, (session, counter): (SessionId, u32)) -> Release {
+    match counter {
+        FIRST_COUNTER.. => Release((session >> SESSION_RANDOM_BITS) as u32),
+        FIRST_COUNTER_OF_0_5_0.. => Release::SWITCH,
+        _ => release_before_switch(key, boot),
+    }
+}
+
 impl Peer {
     /// That of the run which was last heard.
     pub fn release(&self) -> Option<Release> {
-        (self.inbound != 0).then(|| match self.window.highest() {
-            FIRST_COUNTER.. => Release((self.inbound >> SESSION_RANDOM_BITS) as u32),
-            FIRST_COUNTER_OF_0_5_0.. => Release::SWITCH,
-            _ => release_before_switch(&self.key, self.boot),
-        })
+        (self.inbound != 0)
+            .then(|| release_of_run(&self.key, self.boot, (self.inbound, self.window.highest())))
     }
 }
 

@@ -600,6 +600,40 @@ fn a_run_that_a_switch_has_shut_out_is_dismissed_in_words_that_it_can_read() {
 }
 
 #[test]
+fn an_older_run_that_is_off_its_roll_is_dismissed_too_and_gains_no_session() {
+    use ringkeep_core::{Lineage, Packet, Release};
+    for (is_known, is_older) in [(false, true), (true, true), (false, false), (true, false)] {
+        let ring = Ring::new();
+        let (mut a, mut b) = (ring.start(1), ring.start(2));
+        (a.boot, b.lineage) = (draw_boot(&a.me.key), Some(Lineage(7)));
+        if is_older {
+            a.peer(&b.me.key, 1).unwrap().counter = 0;
+        }
+        if is_known {
+            assert_eq!(b.hear(a.me.addr, &a.one(b.me, b"ask")).payloads(), [b"ask"]);
+            assert_eq!(a.hear(b.me.addr, &b.one(a.me, b"reply")).payloads(), [b"reply"]);
+        }
+        b.membership.learn(ring.authority.sign_decree(Decree::ShutOutBefore(Release::SWITCH))).unwrap();
+        b.membership
+            .learn(ring.authority.sign_roll(a.membership.credential().invitation(), Vec::new()))
+            .unwrap();
+        let datagram = a.one(b.me, b"ask");
+        let mut forged = datagram.clone();
+        *forged.last_mut().unwrap() ^= 1;
+        assert!(b.hear(a.me.addr, &forged).is_rejected && b.outdated.is_none());
+        let outcome = b.hear(a.me.addr, &datagram);
+        assert!(outcome.is_rejected && outcome.packets.is_empty());
+        let (from, mut heard) = (b.me.addr, Vec::new());
+        if let Some(caller) = b.outdated.take() {
+            b.dismiss(caller, 1, |it| heard.extend(a.hear(from, it).packets.into_iter().map(|it| it.1)));
+        }
+        let dismissal = Packet::dismissal(Lineage(7)).encode(DATAGRAM_LEN_MAX);
+        assert_eq!(heard, if is_older { dismissal } else { Vec::new() });
+        assert_eq!(b.known(&a.me.key).is_some(), is_known);
+    }
+}
+
+#[test]
 fn a_run_before_0_4_1_is_never_heard_nor_one_of_0_4_1_after_the_switch() {
     use ringkeep_core::Release;
     let ring = Ring::new();

@@ -413,7 +413,9 @@ impl Shared {
                     self.emit_along((meter, run, relaying.key()), from, &path, it)
                 });
             }
-            state.report_outdated(source.ip(), now);
+            if !caller.is_put_out {
+                state.report_outdated(source.ip(), now);
+            }
         }
         if let Some(peer) = state.sessions.dismissed_by.take() {
             self.ask_why_dismissed(state, peer);

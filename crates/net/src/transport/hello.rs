@@ -434,19 +434,29 @@ impl Shared {
         let digest = if request.seeds_mac.is_some() { Some(membership.digest()) } else { hello.digest };
         let lacked = digest.and_then(|digest| membership.notices_after(digest));
         let notices = lacked.unwrap_or(membership.identity().notices()).to_vec();
-        if let Err(refusal) = verdict {
-            let proof = refusal.puts_out().then_some(notices);
-            return Ok(Reply::Refused(refusal, proof));
-        }
-        if hello.is_gateway.is_none() || self.is_outdated(state, &caller.node(), hello.release) {
-            state.report_outdated(ip, self.now());
-            // A member that has lost all its peers sends datagrams only after a welcome, and only they get a dismissal.
-            let may_hold = is_member && hello.is_gateway == Some(false);
-            if !(may_hold && state.sessions.membership.identity().is_past_switch()) {
-                // Of the refusals that it can read, this one tells it to upgrade. The notices name the release.
-                let refusal = Refusal::IncompatibleVersion { ours: 1, theirs: 2 };
-                return Ok(Reply::Refused(refusal, is_member.then_some(notices)));
+        let is_named = membership.is_revoked(&caller.node(), caller.invitation());
+        let is_outdated =
+            hello.is_gateway.is_none() || self.is_outdated(state, &caller.node(), hello.release);
+        // A member that has lost all its peers sends datagrams only after a welcome, and only they get a dismissal.
+        let may_hold = is_member && hello.is_gateway == Some(false);
+        let is_to_be_dismissed =
+            is_outdated && may_hold && state.sessions.membership.identity().is_past_switch();
+        let is_put_out = verdict.is_err();
+        match verdict {
+            // It may not understand a roll, or a retirement that leaves its invitation out.
+            Err(Refusal::OffRoll { .. }) if is_to_be_dismissed => {}
+            Err(Refusal::NodeRevoked) if is_to_be_dismissed && !is_named => {}
+            Err(refusal) => {
+                let proof = refusal.puts_out().then_some(notices);
+                return Ok(Reply::Refused(refusal, proof));
             }
+            Ok(()) if is_outdated => state.report_outdated(ip, self.now()),
+            Ok(()) => {}
+        }
+        if is_outdated && !is_to_be_dismissed {
+            // Of the refusals that it can read, this one tells it to upgrade. The notices name the release.
+            let refusal = Refusal::IncompatibleVersion { ours: 1, theirs: 2 };
+            return Ok(Reply::Refused(refusal, is_member.then_some(notices)));
         }
         let membership = &state.sessions.membership;
         let would_hold = !is_member && hello.is_gateway != Some(true);
@@ -472,7 +482,7 @@ impl Shared {
         let sealed = sealed.split_off(request.hello.len()).into();
         let credential = own_credential(membership);
 
-        if let Some(probe) = hello.probe.filter(|_| is_member) {
+        if let Some(probe) = hello.probe.filter(|_| is_member && !is_put_out) {
             self.arrange_probes(state, caller.node(), &probe);
         }
         Ok(Reply::Welcome { credential, nonce: nonce.into(), sealed })

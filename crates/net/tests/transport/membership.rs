@@ -147,6 +147,18 @@ async fn a_member_that_a_switch_has_shut_out_is_welcomed_so_that_it_calls_and_a_
 }
 
 #[tokio::test]
+async fn so_is_an_outdated_member_that_is_off_its_roll_but_not_one_that_is_shut_out_by_name() {
+    let ring = Ring::found();
+    let (unseen, named) = (ring.join().await, ring.join().await);
+    ring.founder.publish(ring.authority.sign_roll(ring.invitation.id(), Vec::new())).unwrap();
+    decree(&ring.authority, &ring.founder, Decree::ShutOut(Subject::Node(named.contact().id()))).unwrap();
+    decree(&ring.authority, &ring.founder, Decree::ShutOutBefore("255.0.0".parse().unwrap())).unwrap();
+    // Only a welcome leads to that finding.
+    assert_eq!(refusal(&unseen, &ring.founder).await, Some(Refusal::Outdated));
+    assert_eq!(refusal(&named, &ring.founder).await, Some(Refusal::NodeRevoked));
+}
+
+#[tokio::test]
 async fn a_revoked_invitation_admits_nobody_new_and_its_members_stay() {
     let ring = Ring::found();
     let member = ring.join().await;
