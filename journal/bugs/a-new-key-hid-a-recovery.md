@@ -16,3 +16,5 @@ I found one more gap by reading. For up to 250 ms after the switch, a node left 
 **Test.** `a_mandate_that_old_members_cannot_check_still_keeps_its_senders_clients_from_them`, which fails without the rule `an-unchecked-preface-binds-its-packet`. The model is unchanged.
 
 **Cost.** No new byte. Such requests go unanswered until both ends have the same keys. A false preface still stops only its own packet.
+
+On real nodes, the first test's gateway now has all 125 of its gets refused, and no put acknowledged. That ran once.

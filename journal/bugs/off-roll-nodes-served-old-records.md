@@ -23,3 +23,5 @@ Its hello is welcomed, with no probes, unless a notice names it or its invitatio
 **Tests.** `an_older_run_that_is_off_its_roll_is_dismissed_too_and_gains_no_session`, and `so_is_an_outdated_member_that_is_off_its_roll_but_not_one_that_is_shut_out_by_name`.
 
 **Cost.** One key agreement for each such datagram. With no session, a challenge of the dismissal goes unanswered, so only a node that sends from the address that it announces can stop such a caller.
+
+With real nodes of 0.4.1, the first test now sees all 40 gets refused and no put acknowledged, after a closed roll and after a retirement. Each ran once.
