@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ringkeep_core::wire::{TimeCheck, ToTransfer};
 use ringkeep_core::{Intake, Message};
-use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
+use ringkeep_sim::luck::assert_every_seed;
+use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
 /// A ring of three, and a fourth node that holds nothing. No question about a range reaches the three.
 fn ring_with_a_seatless_node() -> Checked<(Ring, usize)> {
@@ -99,4 +100,31 @@ fn after_a_power_cut_no_member_is_told_the_time_unasked() -> Checked {
     assert!(0 < tellings && tellings < questions + NODES, "{questions} questions, {tellings} tellings");
     ring.world.lift_snares();
     ring.finish()
+}
+
+/// Tables are rebuilt from each other's scraps, and a node may say that it is ready before its own is whole.
+#[test]
+#[should_panic(expected = "misses its figures")]
+#[ignore = "slow"]
+fn known_issue_a_ready_node_refuses_writes_after_a_power_cut() {
+    const NODES: usize = 100;
+    assert_every_seed(8, |seed| {
+        let lines = Settings { latency: Latency::Wan, uplink_mbit_s: Some(1.0), ..Settings::default() };
+        let mut ring = Ring::formed(seed, Settings { replicas: 7, table_capacity: 1000, ..lines }, 0..NODES)?;
+        (0..NODES).for_each(|m| ring.world.crash(m));
+        ring.run_for(3 * SECOND)?;
+        let mut puts = Vec::new();
+        for turn in 0..20 * NODES {
+            let m = turn % NODES;
+            if turn < NODES {
+                ring.world.start(m);
+            } else if ring.world.machines[m].is_ready() {
+                let put = ring.begin_write(m, &format!("k{turn}"), true);
+                ring.watch(put);
+                puts.push(put);
+            }
+            ring.run_for(10 * MS)?;
+        }
+        Ok(ring.wait_for(&puts)?.iter().all(Result::is_ok))
+    });
 }

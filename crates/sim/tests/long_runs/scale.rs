@@ -146,12 +146,14 @@ fn all_requests_can_enter_by_gateways() -> Checked {
 
 /// Narrow lines let hundreds of joins do what took thousands on real nodes.
 #[test]
-#[should_panic(expected = "swamps the first nodes")]
+#[should_panic(expected = "misses its figures")]
 #[ignore = "slow"]
 fn known_issue_a_burst_of_joins_swamps_a_new_ring() {
     let ring = "scale --nodes 8 --records 10 --keys 100000 --churn none --warm-up 0 --uplink 1 --rate 100";
-    let arguments = ring.split(' ').chain(["--storm", "500", "--seconds", "20"]);
-    let Report { gets, faults, .. } = measure(&Command::parse_from(arguments).options).unwrap();
-    assert!(!faults.iter().any(|fault| fault.starts_with("promise 1:")), "{faults:?}");
-    assert!(gets.failed * 100 < gets.count, "it swamps the first nodes: {} gets fail", gets.failed);
+    assert_every_seed(8, |seed| {
+        let arguments = format!("{ring} --storm 500 --seconds 20 --seed {seed}");
+        let Report { gets, faults, .. } = measure(&Command::parse_from(arguments.split(' ')).options)?;
+        assert!(!faults.iter().any(|fault| fault.starts_with("promise 1:")), "{faults:?}");
+        Ok(gets.failed * 100 < gets.count)
+    });
 }
