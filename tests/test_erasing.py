@@ -14,6 +14,7 @@ from typing import Any
 
 import pytest
 from harness import FAKETIME, READ_TOKEN, RINGKEEP, WRITE_TOKEN, Node, run, running, wait_for
+from known_issue import known_issue, the_bug
 from lab import Lab, is_sound
 
 needs_faketime = pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
@@ -291,17 +292,31 @@ def recover_without_node_1(lab: Lab) -> Node:
     return node
 
 
-def test_a_set_aside_record_goes_by_itself_if_the_ring_has_deleted_its_key_and_not_if_it_has_put_it(
-    lab: Lab,
-) -> None:
-    node, data = recover_without_node_1(lab), lab.folder / "n1"
-    assert node.http("DELETE", "/v1/keys/takedown/0").status == 204
-    assert node.http("PUT", "/v1/keys/kept", b"built on less").status == 204
+def set_aside_after(lab: Lab, seconds: int) -> set[str]:
+    """Node 1 returns, and runs for so long once it has set its records aside."""
     lab.processes[1] = lab.start(1)
-    wait_for(lambda: lab.nodes[1].is_ready() and is_sound(node, 4), "the node that missed it")
-    wait_for(lambda: has_none(data, b"UNLAWFUL"), "the value to go", 90)
+    wait_for(lambda: lab.nodes[1].is_ready() and is_sound(lab.nodes[0], 4), "the node that missed it")
+    wait_for(lambda: lab.nodes[1].http("GET", "/v1/status").json["has_set_aside"], "set-aside records")
+    time.sleep(seconds)
     lab.stop(1)
-    assert json.loads(run(RINGKEEP, "set-aside", f"--data={data}")) == {"key": "kept", "value": "A LAST COPY"}
+    lines = run(RINGKEEP, "set-aside", f"--data={lab.folder / 'n1'}").splitlines()
+    return {json.loads(line)["value"] for line in lines}
+
+
+def test_neither_a_missed_order_nor_a_conditional_delete_removes_a_set_aside_record(lab: Lab) -> None:
+    node = recover_without_node_1(lab)
+    assert "h1" in hosts(erase(node, ["takedown/0"], exit_code=4)["away"])
+    tag = node.http("GET", "/v1/keys/kept").headers["etag"]
+    assert node.http("DELETE", "/v1/keys/kept", None, {"If-Match": tag}).status == 204
+    assert set_aside_after(lab, 40) == {"UNLAWFUL", "A LAST COPY"}
+
+
+@known_issue
+def test_a_deleted_value_stays_set_aside(lab: Lab) -> None:
+    assert recover_without_node_1(lab).http("DELETE", "/v1/keys/takedown/0").status == 204
+    values = set_aside_after(lab, 5)
+    with the_bug():
+        assert "UNLAWFUL" not in values
 
 
 def test_erase_reaches_records_that_a_recovery_set_aside(lab: Lab) -> None:

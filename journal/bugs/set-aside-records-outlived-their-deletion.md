@@ -1,5 +1,7 @@
 # Set-aside records outlived their deletion
 
+> Superseded by [Orders and graves removed last copies](orders-and-graves-removed-last-copies.md). The fix was undone.
+
 **Found by** a reading of the docs against the promises. Promise 3 gives a deleted value two days, and the guide said "never" of set-aside and altered records.
 
 **Cause.** Such rows are on nodes that may have no seat near their keys, so no delete reaches them.

@@ -1,5 +1,7 @@
 # Missed orders are passed on
 
+> Superseded in part by [Orders and graves removed last copies](../bugs/orders-and-graves-removed-last-copies.md).
+
 At 20,000 nodes some are always away, so an operator can't run `erase` again until none is. A node that returns kept an erased value in its files for two days, in a set-aside row for good, and in its entry cache for a day.
 
 | option | why not |

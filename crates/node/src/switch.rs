@@ -17,7 +17,7 @@ const AWAITING_0_5_0: &[&str] = &[
 
 /// The same for 0.5.0.
 const AWAITING_0_5_1: &[&str] = &[
-    "a node that has missed an `erase` carries it out when it is back",
+    "a node that has missed an `erase` wipes its old values when it is back",
     "no node begins a recovery, or ends a range on word of one, without the authority's signature",
 ];
 

@@ -50,9 +50,6 @@ impl Node {
             let is_leaving = self.replica.departure().is_some_and(Departure::is_leave);
             self.register.pass_on(&mut self.cx, &self.ring, is_leaving);
         }
-        if self.outdated.pursue(&mut self.cx, &mut self.ring, self.replica.disk_mut()) {
-            self.erasures.wipes.push_back(Wipe { number: self.cx.rng.u64(..), ids: [].into() });
-        }
         self.erasures.pursue(&mut self.cx, self.replica.disk_mut());
         self.forget_erased();
     }

@@ -57,6 +57,8 @@ pub struct Wipe {
     pub number: u64,
     /// In order.
     pub ids: Arc<[Id]>,
+    /// They may have last copies.
+    pub spares_damaged_stores: bool,
 }
 
 /// What it found in the damaged stores.

@@ -30,7 +30,7 @@ impl Chosen {
 
     /// It reads all of each.
     pub fn wipe_damaged_stores(&self, data: &Path) -> Wiped {
-        if self.wipe.ids.is_empty() {
+        if self.wipe.spares_damaged_stores {
             return Wiped::default();
         }
         let Ok(stores) = damaged_stores(data) else { return Wiped { rows: 0, has_nameless_bytes: true } };

@@ -7,10 +7,10 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
 use super::altered::{self, Raw};
-use super::{Disk, Stored, rows};
+use super::{Disk, rows};
 use crate::replica::dropped::key_of_saved_swap;
 use crate::rules::Slot;
-use crate::types::{Fetch, Id, Record, Row, Span, Table};
+use crate::types::{Fetch, Id, Row, Span, Table};
 
 const STEP_ROWS: usize = 512;
 const STEP_LEN: usize = 1 << 20;
@@ -40,11 +40,6 @@ pub fn key_of_row(row: Row, bytes: &[u8]) -> Option<Id> {
     }
 }
 
-/// That of a set-aside or altered row, if it can be read.
-pub(crate) fn record_of_row(bytes: &[u8]) -> Option<Record> {
-    rows::decode(bytes).ok().map(|stored: Stored| stored.record)
-}
-
 /// A search of one of the tables that keep values apart.
 pub(crate) struct Search {
     table: Table,
@@ -54,10 +49,10 @@ pub(crate) struct Search {
 }
 
 impl Disk {
-    /// Removes a key's cached row, and a record that is only a spare copy. Returns how many there were, and whether
-    /// a value is left that only its range can replace. `None` while they are fetched.
-    pub fn erase_spare(&mut self, id: Id) -> Option<(u32, bool)> {
-        let is_cached = self.rows.record::<Raw>(Table::Cache, id)?.is_some();
+    /// Removes a key's cached row, and a record that is only a spare copy, unless they are to be kept. Returns how
+    /// many went, and whether a value is left that only its range can replace. `None` while they are fetched.
+    pub fn erase_spare(&mut self, id: Id, keeps_rows: bool) -> Option<(u32, bool)> {
+        let is_cached = !keeps_rows && self.rows.record::<Raw>(Table::Cache, id)?.is_some();
         let is_drafted = self.rows.record::<Raw>(Table::Drafts, id)?.is_some();
         let live = self.cell(id)?.record.filter(|record| !record.is_grave());
         let is_fenced = matches!(self.slots.get(id), Some((_, Slot::Fence(_))));
@@ -65,7 +60,7 @@ impl Disk {
         if is_cached {
             self.remove_cached(id);
         }
-        let spare = live.as_ref().filter(|_| is_spare);
+        let spare = live.as_ref().filter(|_| is_spare && !keeps_rows);
         if spare.is_some() {
             self.history.note_purge(Span::point(id));
             self.replace_record(id, spare, None);
@@ -78,11 +73,6 @@ impl Disk {
 
     pub fn begin_search(&self, table: Table) -> Search {
         Search { table, next: Some(Id::MIN), empties_at: Some(self.set_aside_turn) }
-    }
-
-    /// It grows with each row that is set aside or found altered.
-    pub fn rows_put_apart(&self) -> u64 {
-        self.set_aside_turn + self.altered()
     }
 
     pub fn saved_orders<T: for<'a> Decode<'a, ()>>(&mut self) -> Vec<T> {
@@ -107,14 +97,14 @@ impl Disk {
     pub fn erase_apart(
         &mut self,
         search: &mut Search,
-        mut is_doomed: impl FnMut(Table, Id, &[u8]) -> bool,
+        mut is_doomed: impl FnMut(Table, Id) -> bool,
     ) -> Option<()> {
         let (table, span) = (search.table, Span::new(search.next?, Id::MAX));
         let (mut found, mut count, mut len, mut next) = (Vec::new(), 0, 0, None);
         let fetch = Fetch { table, span, limit: STEP_ROWS, len_max: STEP_LEN };
         self.rows.scan_records(fetch, |id, Raw(bytes)| {
             let key = key_of_row(Row { table, id }, &bytes).filter(|_| !bytes.is_empty());
-            found.extend(key.filter(|key| is_doomed(table, *key, &bytes)).map(|_| id));
+            found.extend(key.filter(|key| is_doomed(table, *key)).map(|_| id));
             (count, len) = (count + 1, len + bytes.len());
             if count < STEP_ROWS && len < STEP_LEN || id == Id::MAX {
                 return ControlFlow::Continue(());

@@ -2,9 +2,11 @@
 //!
 //! An order removes only what counts for nothing: no vote, get or sweep reads it. A record that counts is replaced by
 //! its range as ever, and the order waits for that. So a false or late order can make no answer wrong.
+//!
+//! Such a row may still be a last copy, so only an order that an operator is waiting for removes it. One that was saved
+//! or passed on may be older than the row, or altered. It only rids memory and the files of values that are replaced.
 
 mod orders;
-mod outdated;
 mod telling;
 
 use std::collections::VecDeque;
@@ -12,7 +14,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::orders::Orders;
-pub(crate) use self::outdated::Outdated;
 use self::telling::Asking;
 use super::disk::{Barrier, Disk, Search};
 use crate::context::Context;
@@ -50,6 +51,7 @@ struct Job {
     /// The kept orders that it carries out, until they have been told of its end.
     pays: Vec<u64>,
     began: Mark,
+    is_replay: bool,
 }
 
 #[derive(Default)]
@@ -74,24 +76,6 @@ fn first_of<'a>(
         .take_while(move |order| room.checked_sub(order.ids.len()).map(|left| room = left).is_some())
 }
 
-/// Takes a step of some searches, the last first. Returns whether all are over.
-fn search(
-    cx: &mut Context,
-    disk: &mut Disk,
-    searches: &mut Vec<Search>,
-    mut is_doomed: impl FnMut(Table, Id, &[u8]) -> bool,
-) -> bool {
-    while let Some(search) = searches.last_mut() {
-        if disk.erase_apart(search, &mut is_doomed).is_none() {
-            return false;
-        } else if searches.pop_if(|search| search.is_over()).is_none() {
-            cx.wake_after(Duration::ZERO);
-            return false;
-        }
-    }
-    true
-}
-
 impl Erasures {
     pub fn load(disk: &mut Disk) -> Erasures {
         let orders = Orders::load(disk);
@@ -106,7 +90,7 @@ impl Erasures {
             if !is_of_memory {
                 self.orders.add(disk, PastErasure { number, at: cx.mark(), ids: ids.clone() }, cx.mark());
             }
-            self.begin(cx, order, ids, if is_of_memory { Vec::new() } else { vec![number] });
+            self.begin(cx, order, ids, if is_of_memory { Vec::new() } else { vec![number] }, false);
             self.pursue(cx, disk);
         }
         match self.jobs.iter().find(|job| job.order == order) {
@@ -121,13 +105,21 @@ impl Erasures {
         self.jobs.len() < JOBS_MAX
     }
 
-    fn begin(&mut self, cx: &Context, order: (u64, bool), mut ids: Vec<Id>, pays: Vec<u64>) {
+    fn begin(&mut self, cx: &Context, order: (u64, bool), mut ids: Vec<Id>, pays: Vec<u64>, is_replay: bool) {
         ids.sort_unstable();
         ids.dedup();
         let patience = if order.1 { Duration::ZERO } else { CATCH_UP_MAX };
         let (stage, ids) = (Stage::Records(ids.clone(), cx.now + patience), Arc::from(ids));
         self.forgotten.push_back(Arc::clone(&ids));
-        self.jobs.push(Job { order, ids, stage, erased: Erased::default(), pays, began: cx.mark() });
+        self.jobs.push(Job {
+            order,
+            ids,
+            stage,
+            erased: Erased::default(),
+            pays,
+            began: cx.mark(),
+            is_replay,
+        });
     }
 
     /// Takes up the orders that this node has missed, or has yet to finish, while it has no other.
@@ -140,7 +132,7 @@ impl Erasures {
         let owed = Vec::from_iter(first_of(self.orders.owed(disk), REPLAYED_IDS_MAX).cloned());
         if !owed.is_empty() && self.make_room() {
             let (order, pays) = ((cx.rng.u64(..), false), owed.iter().map(|it| it.number).collect());
-            self.begin(cx, order, owed.into_iter().flat_map(|it| it.ids).collect(), pays);
+            self.begin(cx, order, owed.into_iter().flat_map(|it| it.ids).collect(), pays, true);
         }
     }
 
@@ -159,7 +151,11 @@ impl Erasures {
             if let Stage::Syncing(barrier) = job.stage {
                 if disk.is_synced(barrier) {
                     job.stage = Stage::Wiping;
-                    self.wipes.push_back(Wipe { number: job.order.0, ids: Arc::clone(&job.ids) });
+                    self.wipes.push_back(Wipe {
+                        number: job.order.0,
+                        ids: Arc::clone(&job.ids),
+                        spares_damaged_stores: job.is_replay,
+                    });
                 } else {
                     cx.wake_after(LOOK_GAP);
                 }
@@ -186,7 +182,7 @@ impl Job {
         let Stage::Records(left, until) = &mut self.stage else { return false };
         let mut is_cold = false;
         left.retain(|id| {
-            let found = disk.erase_spare(*id);
+            let found = disk.erase_spare(*id, self.is_replay);
             is_cold |= found.is_none();
             found.inspect(|(count, _)| self.erased.cached += count).is_none_or(|(_, is_left)| is_left)
         });
@@ -201,6 +197,7 @@ impl Job {
                 self.erased.is_behind |= self.erased.cached > 0;
                 Stage::Ended(cx.now)
             }
+            _ if self.is_replay => Stage::Syncing(disk.full_barrier()),
             (_, false) => Stage::Apart(Table::WITH_VALUES_APART.map(|it| disk.begin_search(it)).into()),
         };
         true
@@ -208,14 +205,20 @@ impl Job {
 
     fn search(&mut self, cx: &mut Context, disk: &mut Disk) {
         let Stage::Apart(searches) = &mut self.stage else { return };
-        let is_doomed = |table, id, _: &[u8]| {
-            let is_doomed = self.ids.binary_search(&id).is_ok();
-            self.erased.set_aside += u32::from(is_doomed && table != Table::Notes);
-            is_doomed
-        };
-        if search(cx, disk, searches, is_doomed) {
-            self.stage = Stage::Syncing(disk.full_barrier());
+        while let Some(search) = searches.last_mut() {
+            let is_doomed = |table, id| {
+                let is_doomed = self.ids.binary_search(&id).is_ok();
+                self.erased.set_aside += u32::from(is_doomed && table != Table::Notes);
+                is_doomed
+            };
+            if disk.erase_apart(search, is_doomed).is_none() {
+                return;
+            } else if searches.pop_if(|search| search.is_over()).is_none() {
+                cx.wake_after(Duration::ZERO);
+                return;
+            }
         }
+        self.stage = Stage::Syncing(disk.full_barrier());
     }
 }
 
@@ -241,6 +244,12 @@ mod tests {
         Erasure { number, ids: DOOMED.map(|key| record(key, 0).0).into(), is_of_memory: false }
     }
 
+    fn synced_rows(disk: &mut Disk) -> BTreeMap<Row, Bytes> {
+        let batch = disk.take_batch().unwrap();
+        disk.note_synced();
+        batch.iter().filter_map(|(row, value)| Some((*row, value.clone()?))).collect()
+    }
+
     /// Nothing is synced until the time is up, so one batch has all the rows.
     fn run(bench: &mut Bench, seconds: u64) -> (ErasureState, BTreeMap<Row, Bytes>) {
         let (mut erasures, env) = (Erasures::default(), bench.env());
@@ -250,14 +259,12 @@ mod tests {
             erasures.pursue(env.cx, env.disk);
         }
         assert_eq!(erasures.wipes.len(), 0, "files must not be wiped before the removals are in them");
-        let batch = env.disk.take_batch().unwrap();
-        env.disk.note_synced();
+        let rows = synced_rows(env.disk);
         erasures.pursue(env.cx, env.disk);
         erasures
             .wipes
             .pop_front()
             .inspect(|wipe| erasures.handle_wiped(env.cx.now, wipe.number, Wiped::default()));
-        let rows = batch.iter().filter_map(|(row, value)| Some((*row, value.clone()?))).collect();
         (erasures.handle(env.cx, env.disk, order(1)), rows)
     }
 
@@ -266,8 +273,8 @@ mod tests {
         rows.values().filter(|row| row.windows(value.len()).any(|it| value == it)).count()
     }
 
-    #[test]
-    fn every_row_of_the_keys_that_counts_for_nothing_goes_and_no_other() {
+    /// Each key has five rows that count for nothing.
+    fn bench_with_spare_rows() -> Bench {
         let mut bench = Bench::new();
         let disk = bench.env().disk;
         disk.slots.set(Span::ALL, Slot::Fence(1));
@@ -283,6 +290,28 @@ mod tests {
                 disk.replace_record(id, pair[0].as_ref(), pair[1].clone().map(|it| (Stamp::default(), it)));
             }
         }
+        bench
+    }
+
+    #[test]
+    fn an_order_that_was_saved_or_passed_on_removes_no_row() {
+        let (mut bench, mut erasures) = (bench_with_spare_rows(), Erasures::default());
+        let env = bench.env();
+        let missed = PastErasure { number: 1, at: env.cx.mark(), ids: order(1).ids };
+        assert!(erasures.orders.add(env.disk, missed, env.cx.mark()));
+        for _ in 0..50 {
+            env.cx.now = env.cx.now + LOOK_GAP;
+            erasures.pursue(env.cx, env.disk);
+        }
+        let rows = synced_rows(env.disk);
+        erasures.pursue(env.cx, env.disk);
+        assert_eq!(DOOMED.map(|key| copies(&rows, key)), [5, 5]);
+        assert_eq!(Vec::from_iter(erasures.wipes.iter().map(|it| it.spares_damaged_stores)), [true]);
+    }
+
+    #[test]
+    fn every_row_of_the_keys_that_counts_for_nothing_goes_and_no_other() {
+        let mut bench = bench_with_spare_rows();
         let (state, rows) = run(&mut bench, 5);
         assert_eq!(state, ErasureState::Ended(Erased { cached: 4, set_aside: 6, ..Erased::default() }));
         assert_eq!(["key 7", "key 900", "key 8", "key 1199"].map(|key| copies(&rows, key)), [0, 0, 5, 5]);
