@@ -1,8 +1,10 @@
 //! Orders to erase, beside values that are on their way and nodes that are away.
 
+use ringkeep_core::wire::ring::{News, OverlayMessage};
 use ringkeep_core::wire::{self, ChangePage, ToEntry, ToTransfer};
 use ringkeep_core::{
-    Erased, Erasure, ErasureState, FeedStart, Follow, Id, Interest, Request, Response, Table,
+    Erased, Erasure, ErasureState, FeedStart, Follow, Id, Intake, Interest, Peer, PeerInfo, Release, Request,
+    Response, Table,
 };
 use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, is};
 
@@ -182,4 +184,51 @@ fn a_node_and_a_gateway_that_miss_an_order_in_a_short_cut_soon_hear_it() -> Chec
     ring.run_for(60 * SECOND)?;
     assert!(ring.world.lift_snares().is_empty(), "nodes that have the same orders ask for none");
     ring.finish()
+}
+
+/// Machine 3 runs 0.5.0, and has left. Its farewell is as that release's, which does not say that it is for good.
+fn left_by_an_old_node() -> Checked<Ring> {
+    let mut ring = ring_of(4)?;
+    ring.world.crash(3);
+    ring.world.machines[3].release = Release::SWITCH;
+    ring.world.start(3);
+    ring.run_for(30 * SECOND)?;
+    let me = ring.world.machines[3].status().unwrap().me;
+    let closed =
+        Peer::new(PeerInfo { intake: Intake::Closed, incarnation: me.incarnation + 1, ..(*me).clone() });
+    let farewell =
+        News::Dead { id: me.id(), incarnation: closed.incarnation, departed: true, has_left: None };
+    ring.world.screen([3], |_: &wire::Message| true);
+    for news in [News::Alive(closed), farewell] {
+        (0..3).for_each(|m| ring.world.send_as(3, m, OverlayMessage::Tell(news.clone()).into()));
+        ring.run_for(20 * MS)?;
+    }
+    ring.world.crash(3);
+    ring.run_for(5 * SECOND)?;
+    Ok(ring)
+}
+
+#[test]
+fn a_node_of_an_earlier_release_that_has_left_is_not_lost() -> Checked {
+    assert_eq!(left_by_an_old_node()?.world.machines[0].status().unwrap().lost.len(), 0);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "is called away")]
+fn known_issue_an_old_leaver_is_away_for_good() {
+    assert!(named_as_away(&mut left_by_an_old_node().unwrap()).is_empty(), "a leaver is called away");
+}
+
+#[test]
+#[should_panic(expected = "is not called away")]
+fn known_issue_a_leave_that_is_broken_off_passes_for_done() {
+    let mut ring = ring_of(4).unwrap();
+    ring.world.leave(3);
+    ring.wait(|ring| !ring.world.machines[0].status().unwrap().left.is_empty()).unwrap();
+    ring.run_for(500 * MS).unwrap();
+    assert!(ring.world.machines[3].is_running());
+    ring.world.crash(3);
+    ring.run_for(5 * SECOND).unwrap();
+    assert_eq!(named_as_away(&mut ring), [3], "a node that can start again is not called away");
 }

@@ -24,7 +24,7 @@ impl Node {
         self.cx.erased.tidy(self.cx.pace.real_now());
         self.entry.drop_values(None);
         self.lanes.drop_values(None);
-        self.replica.drop_spare_values();
+        self.replica.drop_spare_values(&[]);
     }
 
     pub(super) fn handle_erasure(&mut self, from: &Sender, tag: u64, erasure: Erasure) {
@@ -60,7 +60,7 @@ impl Node {
             self.entry.drop_values(Some(&ids));
             self.lanes.drop_values(Some(&ids));
             self.feed.drop_values(&ids, self.cx.now);
-            self.replica.drop_spare_values();
+            self.replica.drop_spare_values(&ids);
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::types::{Id, Peer, SHARDS, Span, Time, secs, shard_of};
+use crate::types::{Id, Intake, Peer, Release, SHARDS, Span, Time, secs, shard_of};
 
 const ABSENCE_LIFE: Duration = secs(3600);
 /// No write is in hand for longer.
@@ -30,6 +30,14 @@ pub(super) struct Absence {
 impl Absence {
     fn new(peer: Peer, since: Time) -> Absence {
         Absence { peer, since, apart_from: since, has_departed: false, has_left: false }
+    }
+
+    /// Earlier releases never say that they have left. Those that go while closed mostly have.
+    pub fn is_lost(&self) -> bool {
+        let is_old_leaver = self.peer.release() < Release::SWITCH_0_5_1
+            && self.has_departed
+            && self.peer.intake == Intake::Closed;
+        !self.has_left && !is_old_leaver
     }
 }
 

@@ -582,6 +582,26 @@ fn a_value_that_another_writer_soon_replaces_still_reaches_a_follower() -> Check
 }
 
 #[test]
+fn an_erasure_drops_the_replaced_value_of_its_own_key_alone() -> Checked {
+    on_some_seeds(5, settings(), |ring| {
+        for is_its_own in [false, true] {
+            let start = follow(ring, 0, None)?.cursor;
+            write_as(ring, "editor", Some("good"))?;
+            write_as(ring, "vandal", Some("spam"))?;
+            let key = if is_its_own { "key" } else { "unrelated" };
+            let ids = vec![Id::of_key(key.as_bytes())];
+            let order = ringkeep_core::Erasure { number: ring.world.now, ids, is_of_memory: true };
+            for m in 0..5 {
+                ring.begin(m, Request::Erase(ring.world.machines[m].contact, order.clone()));
+            }
+            ring.run_for(2 * SECOND)?;
+            assert_eq!(follow(ring, 0, Some(&start))?.replaced.is_empty(), is_its_own);
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn a_reply_tells_the_time_by_the_replicas_and_not_by_its_own_node() -> Checked {
     const RIGHT: u64 = 7200 * SECOND;
     on_some_seeds(5, settings(), |ring| {

@@ -107,8 +107,8 @@ impl Orderer {
         }
     }
 
-    pub fn drop_spare_values(&mut self) {
-        self.requests.replaced.drop_values();
+    pub fn forget_replaced(&mut self, ids: &[Id]) {
+        self.requests.replaced.forget(ids);
     }
 
     pub fn is_idle(&self) -> bool {

@@ -63,7 +63,8 @@ impl Replaced {
         self.len = self.values.values().map(|it| OVERHEAD + it.record.len()).sum();
     }
 
-    pub fn drop_values(&mut self) {
-        (self.values, self.len) = Default::default();
+    pub fn forget(&mut self, ids: &[Id]) {
+        let gone = ids.iter().filter_map(|id| self.values.remove(id));
+        self.len -= gone.map(|it| OVERHEAD + it.record.len()).sum::<usize>();
     }
 }
