@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from ._call import Call, Nodes, is_final
+from ._call import SLOW_LINE, Call, Nodes, is_final
 from ._errors import BatchError, OutcomeUnknownError, RefusedError, RingkeepError, UnavailableError, refusal
 from ._node import Reply, Request
 from ._records import Data, Record, as_bytes, content_in, pack_each, unpack
@@ -93,6 +93,8 @@ def _read_part(call: Call, items: list[Item], max_age: int) -> None:
                 raise refusal(problem)
         if len(pending) < len(items):
             call.note_progress()
+        elif slow := [it.refusal for it in pending if it.refusal and it.refusal.code == SLOW_LINE]:
+            call.note_refusal(slow[0])
         if not (items := pending):
             return
     raise call.failure(False, str(items[0].refusal or ""))

@@ -23,6 +23,8 @@ SLOW_BYTES_A_SECOND = 32_000
 # Refusals that hold for every node and every try. Another, such as a bad token's, may be one node's alone.
 FINAL_STATUSES = {409, 412, 413, 414, 422}
 FINAL_CODES = {"no_such_key", "key_length", "bad_request", "bad_cursor"}
+# The code of a 503 that its node would give again, though another may not.
+SLOW_LINE = "slow_line"
 
 
 @dataclass
@@ -107,7 +109,7 @@ class Call:
         """Of the last try. Its node is asked no more if it would only say the same."""
         # A 400 may be for a copy that broke off on its way.
         is_lasting = error.code != "bad_request" or self._reasons.get(self.node) == str(error)
-        if is_lasting and (error.status < 500 or error.status == 501):
+        if is_lasting and (error.status < 500 or error.status == 501 or error.code == SLOW_LINE):
             self._refusals[self.node] = error
         self._note_failure(str(error))
 

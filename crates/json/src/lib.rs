@@ -59,6 +59,9 @@ pub use status::{
     Position, Process, Range, Status, problems,
 };
 
+/// The code of a get whose value its node would be too long in receiving, however often it were asked.
+pub const SLOW_LINE: &str = "slow_line";
+
 /// An error, as `application/problem+json` (RFC 9457).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {

@@ -6,8 +6,8 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use ringkeep_core::{Failure, TagRefusal};
-use ringkeep_json::Problem;
 use ringkeep_json::tries::{CANNOT_TELL, NO_TRAILS};
+use ringkeep_json::{Problem, SLOW_LINE};
 use ringkeep_node::OrderError;
 use serde::de::DeserializeOwned;
 
@@ -75,6 +75,7 @@ impl From<Failure> for Refusal {
             Failure::Overloaded => (not_applied, "overloaded"),
             Failure::Overdue => (not_applied, "overdue"),
             Failure::Unavailable => (not_applied, "unavailable"),
+            Failure::SlowLine => (not_applied, SLOW_LINE),
             Failure::NoRoom => (not_applied, "no_room"),
             Failure::ReadOnly => (StatusCode::FORBIDDEN, "read_only"),
             Failure::Stopping => (not_applied, "stopping"),
@@ -121,11 +122,12 @@ impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
         let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(&self.0)).into_response();
+        let is_lasting = self.0.code == SLOW_LINE;
         // The guard has the last word on a handler's refusal.
         response.extensions_mut().insert(self);
         let (name, value) = match status {
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer realm=\"ringkeep\""),
-            StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
+            StatusCode::SERVICE_UNAVAILABLE if !is_lasting => (header::RETRY_AFTER, "1"),
             _ => return response,
         };
         response.headers_mut().insert(name, HeaderValue::from_static(value));

@@ -138,7 +138,7 @@ pub(super) fn quote(word: &[u8]) -> String {
 impl From<Failure> for Reply {
     fn from(failure: Failure) -> Reply {
         let code = match failure {
-            Failure::KeyLength | Failure::ValueLength => "LIMIT",
+            Failure::KeyLength | Failure::ValueLength | Failure::SlowLine => "LIMIT",
             Failure::Tag(TagRefusal::NoTrails) => "UNSUPPORTED",
             Failure::ReadOnly => "NOPERM",
             Failure::OutcomeUnknown => "UNKNOWN",

@@ -7,6 +7,7 @@ pub(crate) mod clocks;
 pub(crate) mod config;
 mod demand;
 mod erased;
+pub(crate) mod inflow;
 mod lending;
 pub(crate) mod links;
 pub(crate) mod pace;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::inflow::Inflow;
 use crate::types::{Contact, Id, secs};
 
 /// A longer message waits in the transport, where the send budget does not see it.
@@ -63,6 +64,8 @@ pub struct Uplink {
     /// Their rate is within the upload cap.
     pub copies: Queue,
     pub outflows: Vec<Outflow>,
+    /// What is arriving meanwhile. `None` if messages only ever come whole.
+    pub inflows: Option<Vec<Inflow>>,
     /// Whether values for loopback addresses go the [`Way::Local`].
     pub is_loopback_local: bool,
     /// The values that the driver has yet to take from the core.

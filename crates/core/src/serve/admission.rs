@@ -142,6 +142,8 @@ pub(crate) struct Queued {
     /// For a write. It is no later than the deadline.
     pub begin_by: Due,
     pub deadline: RealTime,
+    /// All of its time, with what it spent in its port.
+    pub allowed: Duration,
 }
 
 impl Queued {
@@ -406,7 +408,7 @@ mod tests {
 
     fn queued(ticket: Ticket, request: Request, arrived: RealTime, deadline: RealTime) -> Queued {
         let key = request.key().map(|key| Id::of_key(key));
-        Queued { ticket, request, key, arrived, begin_by: Due::default(), deadline }
+        Queued { ticket, request, key, arrived, begin_by: Due::default(), deadline, allowed: Duration::ZERO }
     }
 
     #[derive(Default)]

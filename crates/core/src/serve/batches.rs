@@ -27,6 +27,7 @@ pub(super) struct Wanted {
     pub key: Bytes,
     pub id: Id,
     pub deadline: RealTime,
+    pub allowed: Duration,
 }
 
 type OfOneKey = SmallVec<[Wanted; 1]>;

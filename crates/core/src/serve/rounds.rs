@@ -31,8 +31,8 @@ const CACHE_ENTRY_COST: usize = 150;
 /// Who waits for a key's record.
 #[derive(Debug, PartialEq)]
 pub(super) enum Reader {
-    /// With the key itself, to be sure that no other key has its ID.
-    Client { ticket: Ticket, key: Bytes, is_counted: bool, wants_value: bool },
+    /// With the key itself, to be sure that no other key has its ID, and all the time that it was `allowed`.
+    Client { ticket: Ticket, key: Bytes, is_counted: bool, wants_value: bool, allowed: Duration },
     /// Another node's get.
     Peer(Asker),
 }
@@ -244,17 +244,28 @@ impl Rounds {
         }
         let mut expired = Vec::new();
         for tag in late_rounds {
-            let is_deserted = self.rounds.update(tag, |round| {
-                let late: SmallVec<[_; 1]>;
-                (late, round.readers) = round.readers.drain(..).partition(|(_, deadline)| is_late(*deadline));
-                expired.extend(late.into_iter().map(|(reader, _)| (tag, round.id, reader)));
-                round.readers.is_empty()
-            });
-            if is_deserted == Some(true) {
-                self.remove(tag);
-            }
+            expired.extend(self.take_readers(tag, |_, deadline| is_late(deadline)));
         }
         expired
+    }
+
+    /// The same for any of one round's readers.
+    pub fn take_readers(
+        &mut self,
+        tag: u64,
+        mut is_taken: impl FnMut(&Reader, RealTime) -> bool,
+    ) -> Vec<(u64, Id, Reader)> {
+        let mut taken = Vec::new();
+        let is_deserted = self.rounds.update(tag, |round| {
+            let leaving: SmallVec<[_; 1]>;
+            (leaving, round.readers) = round.readers.drain(..).partition(|it| is_taken(&it.0, it.1));
+            taken.extend(leaving.into_iter().map(|(reader, _)| (tag, round.id, reader)));
+            round.readers.is_empty()
+        });
+        if is_deserted == Some(true) {
+            self.remove(tag);
+        }
+        taken
     }
 
     pub fn next_timer(&self) -> Time {

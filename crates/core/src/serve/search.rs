@@ -26,6 +26,8 @@ pub(super) struct Candidate {
     pub is_awaited: bool,
     pub has_answered: bool,
     pub first_asked_at: Option<Time>,
+    /// When it was last asked for the record, even if that is long.
+    pub asked_for_long_at: Option<Time>,
     /// Whether the latest likely roster has it.
     pub is_seated: bool,
 }
@@ -158,6 +160,7 @@ impl Search {
                 is_awaited: false,
                 has_answered: false,
                 first_asked_at: None,
+                asked_for_long_at: None,
                 is_seated: false,
             });
         }

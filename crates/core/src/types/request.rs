@@ -401,6 +401,11 @@ pub enum Failure {
     )]
     Unavailable,
     #[error(
+        "the line from the key's replicas to this node is too slow to carry its value by the deadline; use a node on \
+         a faster line, or raise --deadline (--resp-deadline for Redis)"
+    )]
+    SlowLine,
+    #[error(
         "a node that holds this key is at its disk cap, and no other has room; add a node, or raise --max-disk"
     )]
     NoRoom,

@@ -1,8 +1,9 @@
 //! Puts messages together from their pieces, and says when to acknowledge. It needs no timer.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use ringkeep_core::NodeKey;
+use ringkeep_core::{INFLOW_LEN_MIN, Inflow, NodeKey};
 use rustc_hash::FxHashMap;
 
 use super::layout::{Ack, Header, PIECE_LEN, Shape};
@@ -23,13 +24,15 @@ const FINISHED_REMEMBERED: usize = 256;
 
 #[derive(Default)]
 pub struct Receiver {
-    flows: FxHashMap<(NodeKey, u32), Inflow>,
+    flows: FxHashMap<(NodeKey, u32), Flow>,
     held_bytes: usize,
+    /// The pieces of all messages so far, each counted once.
+    pieces: u64,
     is_gateway: bool,
 }
 
 #[derive(Default)]
-struct Inflow {
+struct Flow {
     ack: Ack,
     acked_at: Seconds,
     unacked: u8,
@@ -41,6 +44,8 @@ struct Inflow {
 struct Partial {
     number: u16,
     shape: Shape,
+    /// When its first piece came, and how many the receiver had had before.
+    began: (Seconds, u64),
     /// Zero where a piece is missing.
     bytes: Vec<u8>,
     has: Vec<bool>,
@@ -57,9 +62,17 @@ pub struct Receipt {
 }
 
 impl Partial {
-    fn new(number: u16, shape: Shape) -> Partial {
+    fn new(number: u16, shape: Shape, began: (Seconds, u64)) -> Partial {
         let (bytes, missing) = (vec![0; shape.len], shape.pieces());
-        Partial { number, shape, bytes, has: vec![false; missing], missing, parities: FxHashMap::default() }
+        Partial {
+            number,
+            shape,
+            began,
+            bytes,
+            has: vec![false; missing],
+            missing,
+            parities: FxHashMap::default(),
+        }
     }
 
     fn fill(&mut self, index: usize, piece: &[u8]) {
@@ -114,11 +127,13 @@ impl Receiver {
             }
             self.held_bytes += header.shape.len;
             at = Some(flow.partials.len());
-            flow.partials.push(Partial::new(header.message, header.shape));
+            flow.partials.push(Partial::new(header.message, header.shape, (arrived, self.pieces)));
         }
         if let Some(at) = at.filter(|_| !is_probe) {
             (flow.partials[at].shape == header.shape).then_some(())?;
+            let missing = flow.partials[at].missing;
             flow.partials[at].add(header.index, piece);
+            self.pieces += (missing - flow.partials[at].missing) as u64;
             if flow.partials[at].missing == 0 {
                 self.held_bytes -= header.shape.len;
                 receipt.message = Some((header.kind, flow.partials.swap_remove(at).bytes));
@@ -149,6 +164,28 @@ impl Receiver {
         Some(receipt)
     }
 
+    pub fn inflows(&self, now: Seconds) -> Vec<Inflow> {
+        // This is read in every round, and there may be a thousand idle flows.
+        if self.held_bytes < INFLOW_LEN_MIN {
+            return Vec::new();
+        }
+        let since = |time: Seconds| Duration::from_secs_f64((now - time).max(0.0));
+        let mut inflows = Vec::new();
+        for ((from, _), flow) in &self.flows {
+            inflows.extend(flow.partials.iter().filter(|it| it.shape.len >= INFLOW_LEN_MIN).map(|it| {
+                Inflow {
+                    from: from.id(),
+                    len: it.shape.len,
+                    arrived_len: (it.shape.pieces() - it.missing) * PIECE_LEN,
+                    line_len: (self.pieces - it.began.1) * PIECE_LEN as u64,
+                    age: since(it.began.0),
+                    silence: since(flow.heard_at),
+                }
+            }));
+        }
+        inflows
+    }
+
     /// A walk of the ring hears once from every node. So the older half of the flows go if they are between
     /// messages, which at worst lets one message come twice.
     fn make_room(&mut self) -> bool {
@@ -177,6 +214,22 @@ mod tests {
             .write(&mut bytes);
         bytes.extend(vec![7; shape.bytes_of(index).len()]);
         bytes
+    }
+
+    #[test]
+    fn an_unfinished_message_shows_its_own_progress_and_the_lines() {
+        let (mut receiver, from, len) = (Receiver::default(), NodeKey([1; 32]), 100 * PIECE_LEN);
+        for (flow, len, index, at) in
+            [(1, 9, 0, 0.0), (0, len, 0, 1.0), (2, 9, 0, 1.0), (0, len, 1, 2.0), (0, len, 1, 2.0)]
+        {
+            receiver.take(from, &piece(flow, len, index), at);
+        }
+        let (age, silence) = (Duration::from_secs(4), Duration::from_secs(3));
+        let (arrived_len, line_len) = (2 * PIECE_LEN, 3 * PIECE_LEN as u64);
+        assert_eq!(
+            receiver.inflows(5.0),
+            [Inflow { from: from.id(), len, arrived_len, line_len, age, silence }]
+        );
     }
 
     #[test]

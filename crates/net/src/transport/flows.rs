@@ -37,6 +37,7 @@ impl Flows {
         (uplink.values, uplink.copies) = (queue(Lane::Requests), queue(Lane::Bulk));
         uplink.is_rate_unsure = self.sender.is_rate_unsure(now);
         uplink.outflows.extend(self.sender.outflows(now));
+        uplink.inflows = Some(self.receiver.inflows(now));
         uplink
     }
 }

@@ -10,6 +10,7 @@ use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::rules::ages::Now;
 use crate::serve::Env;
 use crate::serve::agenda::Timed;
+use crate::serve::arrivals::{self, LOOK_INTERVAL, Outlook};
 use crate::serve::paths::Path;
 use crate::serve::search::{Candidate, Search};
 use crate::types::{Contact, Failure, Id, Record, Sender, Time, majority, ms};
@@ -44,6 +45,23 @@ pub(super) enum Stage {
     Canvassing(u32),
 }
 
+/// How the wait for a long record stands.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Wait {
+    GoesOn,
+    /// It is arriving, and will be too late.
+    TooLong,
+    Over,
+}
+
+/// The node that was asked for a long record, where the transport can tell how that is coming on.
+#[derive(Clone, Copy)]
+struct Source {
+    id: Id,
+    asked_at: Time,
+    timeout_at: Time,
+}
+
 pub(super) struct Errand {
     pub peek: Peek,
     pub max_age: Duration,
@@ -56,6 +74,7 @@ pub(super) struct Errand {
     pub stage: Stage,
     /// The bytes of a long record that it has asked for.
     pub awaited_len: usize,
+    source: Option<Source>,
     search: Search,
     /// While it is awaited, with when it was asked.
     hub: Option<(Id, Time)>,
@@ -105,6 +124,7 @@ impl Errand {
             cached,
             stage,
             awaited_len,
+            source: None,
             search,
             hub,
             misses,
@@ -205,6 +225,27 @@ impl Errand {
         }
         let wait = env.cx.links.timeout(from.id()) + env.cx.budget.transfer_time(2 * len);
         (self.awaited_len, self.wake_at) = (len, env.cx.now + wait);
+        self.source = None;
+        if arrivals::shows(env, len) {
+            self.source = Some(Source { id: from.id(), asked_at: env.cx.now, timeout_at: self.wake_at });
+            self.wake_at = env.cx.now + LOOK_INTERVAL;
+        }
+    }
+
+    pub fn look(&mut self, env: &Env) -> Wait {
+        let Some(Source { id, asked_at, timeout_at }) = self.source else { return Wait::Over };
+        let copy =
+            arrivals::from(env, id, self.awaited_len).find(|it| arrivals::may_answer(env, it, asked_at));
+        if copy.map_or(env.cx.now >= timeout_at, |it| !arrivals::is_moving(env, it)) {
+            self.source = None;
+            return Wait::Over;
+        }
+        self.wake_at = env.cx.now + LOOK_INTERVAL;
+        let outlook = Outlook::of(env, copy.into_iter(), copy.into_iter());
+        match outlook.zip(self.waiters.iter().map(|it| it.client.deadline).min()) {
+            Some((outlook, deadline)) if outlook.is_hopeless(env, deadline) => Wait::TooLong,
+            _ => Wait::GoesOn,
+        }
     }
 
     pub fn race(&mut self, env: &Env) {

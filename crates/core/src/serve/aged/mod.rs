@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use self::cache::Cache;
-use self::errand::{Errand, Stage, Waiter};
+use self::errand::{Errand, Stage, Wait, Waiter};
 use super::agenda::Agenda;
 use super::hot::{Gets, has_hubs};
 use super::paths::Path;
@@ -37,6 +37,7 @@ pub(super) struct Client {
     pub max_age: Duration,
     pub wants_value: bool,
     pub deadline: RealTime,
+    pub allowed: Duration,
 }
 
 pub(super) enum Progress {
@@ -85,13 +86,13 @@ fn clocks(env: &mut Env) -> Option<Now> {
 impl Entry {
     pub(super) fn follow_aged(&mut self, env: &mut Env, progress: Progress) {
         match progress {
-            Progress::NeedsPlain(client @ Client { ticket, deadline, .. }) => {
+            Progress::NeedsPlain(client @ Client { ticket, deadline, allowed, .. }) => {
                 self.admission.note_finished(ticket, false);
                 let (arrived, begin_by) = (env.cx.pace.real_now(), env.cx.ring_clock.due(deadline));
                 let request = client.plain();
                 let key = request.key().map(|key| Id::of_key(key));
                 if let Err(failure) =
-                    self.submit(env, Queued { ticket, request, key, arrived, begin_by, deadline })
+                    self.submit(env, Queued { ticket, request, key, arrived, begin_by, deadline, allowed })
                 {
                     self.aged.take_plain(env, ticket, Err(failure));
                 }
@@ -111,12 +112,21 @@ impl AgedGets {
     /// Takes a get that costs the ring nothing, and counts it among the `clients` if it must wait. Gives any other
     /// request back, and makes a plain one of a get that no copy could answer.
     pub fn screen(&mut self, env: &mut Env, queued: Queued, clients: &mut usize) -> Option<Queued> {
-        let Queued { request: Request::Aged { key, max_age, wants_value }, ticket, deadline, .. } = &queued
+        let Queued {
+            request: Request::Aged { key, max_age, wants_value }, ticket, deadline, allowed, ..
+        } = &queued
         else {
             return Some(queued);
         };
         let (key, max_age) = (key.clone(), MAX_AGE_MAX.min(*max_age));
-        let client = Client { ticket: *ticket, key, max_age, wants_value: *wants_value, deadline: *deadline };
+        let client = Client {
+            ticket: *ticket,
+            key,
+            max_age,
+            wants_value: *wants_value,
+            deadline: *deadline,
+            allowed: *allowed,
+        };
         let Some(now) = clocks(env).filter(|_| max_age >= MAX_AGE_MIN) else {
             return Some(Queued { request: client.plain(), ..queued });
         };
@@ -378,9 +388,15 @@ impl AgedGets {
 
     pub fn handle_timer(&mut self, env: &mut Env) {
         for tag in self.errands.due(env.cx.now) {
-            self.awaited_len -=
-                self.errands.update(tag, |it| std::mem::take(&mut it.awaited_len)).unwrap_or(0);
+            let wait = self.errands.update(tag, |it| it.look(env));
+            if wait == Some(Wait::Over) {
+                self.awaited_len -=
+                    self.errands.update(tag, |it| std::mem::take(&mut it.awaited_len)).unwrap_or(0);
+            }
             match self.errands.get(tag).map(|it| it.stage) {
+                _ if wait == Some(Wait::GoesOn) => {}
+                // A plain get tries another source, and finds out whose line is slow.
+                Some(Stage::Seeking) if wait == Some(Wait::TooLong) => self.fall_back(env, tag),
                 Some(Stage::Seeking) => self.go_on(env, tag),
                 _ => {
                     if self.errands.get(tag).is_some_and(|it| it.has_done_its_best) {

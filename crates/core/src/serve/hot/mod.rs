@@ -21,6 +21,7 @@ use self::question::{Question, Step};
 pub(super) use self::standing::Standing;
 use super::Env;
 use super::agenda::Agenda;
+use super::arrivals::Outlook;
 use super::read::{Progress, Reads};
 use crate::types::{Id, Mode, Neighbourhood, Peer, Recent, Record, Sender, Time, secs};
 use crate::wire::{Read, Report, ToEntry};
@@ -103,6 +104,10 @@ impl Gets {
 
     pub fn note_orderer_failed(&mut self, tag: u64) {
         self.reads.note_orderer_failed(tag);
+    }
+
+    pub fn try_another_source(&mut self, env: &mut Env, tag: u64, outlook: Outlook) {
+        self.reads.try_another_source(env, tag, outlook);
     }
 
     /// Ends a get that has an answer.

@@ -19,6 +19,7 @@ use self::get::{Get, Step};
 use self::room::Room;
 use super::Env;
 use super::agenda::Agenda;
+use super::arrivals::Outlook;
 use crate::types::{Id, Neighbourhood, Record, Sender, Time, Version, prefetch};
 use crate::wire::{Read, Report};
 
@@ -28,6 +29,8 @@ pub(super) enum Progress {
     NeedsOrderer,
     /// Its members are beyond a cut.
     OutOfReach,
+    /// Its long record is on the way.
+    Arriving(Outlook),
     /// For a get that does without a long record.
     Long {
         version: Version,
@@ -94,6 +97,11 @@ impl Reads {
         self.gets.update(tag, Get::note_orderer_failed);
     }
 
+    /// For a get whose record will come too late.
+    pub fn try_another_source(&mut self, env: &mut Env, tag: u64, outlook: Outlook) {
+        self.gets.update(tag, |get| get.try_another_source(env, outlook));
+    }
+
     /// What a get was begun with, if it is under way.
     pub fn get(&self, tag: u64) -> Option<Read> {
         self.gets.get(tag).map(|get| get.read)
@@ -153,6 +161,7 @@ impl Reads {
         let progress = match step {
             None | Some(Step::Waiting) => return,
             Some(Step::NeedsOrderer) => Progress::NeedsOrderer,
+            Some(Step::Arriving(outlook)) => Progress::Arriving(outlook),
             Some(Step::OutOfReach) => {
                 self.cancel(tag);
                 Progress::OutOfReach

@@ -3,6 +3,8 @@
 //! No orderer takes part, and nothing is written. Whether reports prove anything is for [`crate::rules::proof`]
 //! to say. This file decides only whom to ask, and when.
 
+mod long;
+
 use std::time::Duration;
 
 use super::digs::Digs;
@@ -11,6 +13,7 @@ use super::mending;
 use super::room::RECORD_LEN_MAX;
 use crate::context::links::backoff;
 use crate::serve::agenda::Timed;
+use crate::serve::arrivals::Outlook;
 use crate::serve::grants::Turn;
 use crate::serve::paths::{Fanout, Path};
 use crate::serve::search::{Candidate, Search, TRIES_PER_FULL_ROUND};
@@ -50,6 +53,8 @@ pub(in crate::serve) enum Step {
     /// It sends nothing more until [`Get::take_room`].
     NeedsRoom(usize),
     OutOfReach,
+    /// The answer is proven, and its bytes are taking their time. The get goes on.
+    Arriving(Outlook),
     /// The answer is proven, and the get does without so long a record.
     Long {
         version: Version,
@@ -68,6 +73,7 @@ pub(super) struct Get {
     pub(super) timeout_at: Time,
     /// When more members may have to be asked, well before the timeout.
     hedge_at: Time,
+    watch: long::Watch,
     search: Search,
     evidence: Evidence,
     /// The members that were asked for the record. The first sends it if there is room.
@@ -85,7 +91,7 @@ pub(super) struct Get {
 
 impl Timed for Get {
     fn wake_at(&self) -> Time {
-        self.timeout_at.min(self.hedge_at)
+        self.timeout_at.min(self.hedge_at).min(self.watch.look_at)
     }
 }
 
@@ -100,6 +106,7 @@ impl Get {
             wants_value: room.is_some(),
             timeout_at: env.cx.now + RETRY_MAX,
             hedge_at: Time::NEVER,
+            watch: long::Watch::IDLE,
             search: Search::default(),
             evidence: Evidence::new(env.cx.config.requires_0_5),
             sources: Vec::new(),
@@ -184,6 +191,11 @@ impl Get {
     }
 
     fn ask(&mut self, env: &mut Env, is_chosen: impl Fn(usize, &Candidate) -> bool) {
+        // A second copy would share the line with the first, and nothing can stop either.
+        self.ask_with(env, !self.is_arriving(env), is_chosen);
+    }
+
+    fn ask_with(&mut self, env: &mut Env, wants_long: bool, is_chosen: impl Fn(usize, &Candidate) -> bool) {
         // A node whose clock is slowed would be long in asking again.
         let is_spare = env.ring.is_in_upheaval(env.cx)
             && matches!(self.state, State::Asking(_))
@@ -199,8 +211,11 @@ impl Get {
                 && (env.grants.take(self.read.id, member.id(), turn, env.cx.now) || is_needed)
             {
                 let len_max = match self.sources.iter().position(|source| *source == member.id()) {
-                    Some(0) if self.room >= RECORD_LEN_MAX => u32::MAX,
-                    Some(0) => env.cx.config.tuning.short_record_max.max(self.room as u32),
+                    Some(0) if wants_long => {
+                        self.search.nodes[index].asked_for_long_at = Some(env.cx.now);
+                        let room = if self.room >= RECORD_LEN_MAX { u32::MAX } else { self.room as u32 };
+                        room.max(env.cx.config.tuning.short_record_max)
+                    }
                     None if self.evidence.is_unanimous() => 0,
                     None if member.path.is_full => 0,
                     None if !env.grants.strain(self.read.id, member.id()).is_zero() => 0,
@@ -231,6 +246,7 @@ impl Get {
         let sources = &self.sources[..if is_long { self.sources.len().min(1) } else { self.sources.len() }];
         let is_awaited = |member: &&Candidate| member.is_awaited && (is_long || !member.is_late(env.cx.now));
         self.search.nodes.iter().filter(is_awaited).any(|member| sources.contains(&member.id()))
+            || is_long && self.is_arriving(env)
     }
 
     /// Asks the next nearest member in place of each that is late, for its report or for the record.
@@ -414,6 +430,7 @@ impl Get {
             transfer = transfer.min(ROOM_WAIT);
         }
         self.timeout_at = self.asked_at + self.search.timeout(env) + transfer;
+        self.keep_watch(env, len as usize);
         Step::Waiting
     }
 
@@ -436,6 +453,14 @@ impl Get {
 
     /// A get that is `covered` has an earlier one of its key to dig for it, and a later one whose reports it hears.
     pub fn handle_timer(&mut self, env: &mut Env, is_covered: bool, digs: &mut Digs) -> Step {
+        let outlook = self.look(env);
+        match self.follow_timeout(env, is_covered, digs) {
+            Step::Waiting => outlook.map_or(Step::Waiting, Step::Arriving),
+            step => step,
+        }
+    }
+
+    fn follow_timeout(&mut self, env: &mut Env, is_covered: bool, digs: &mut Digs) -> Step {
         if env.cx.now < self.timeout_at {
             self.hedge(env);
             return Step::Waiting;

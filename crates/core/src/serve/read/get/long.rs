@@ -1,0 +1,97 @@
+//! A get's wait for a long record. While a copy is arriving it asks for no other, unless that one will be too late.
+
+use std::time::Duration;
+
+use super::{Get, State};
+use crate::context::inflow::Inflow;
+use crate::serve::Env;
+use crate::serve::arrivals::{self, LOOK_INTERVAL, MEASURED_AFTER, Outlook};
+use crate::serve::read::evidence::Finding;
+use crate::serve::search::Candidate;
+use crate::types::{Id, Time};
+use crate::wire::Content;
+
+pub(super) struct Watch {
+    pub look_at: Time,
+    /// What one copy would have taken, before the last source was added.
+    time_alone: Duration,
+}
+
+impl Watch {
+    pub const IDLE: Watch = Watch { look_at: Time::NEVER, time_alone: Duration::MAX };
+}
+
+impl Get {
+    /// The messages that may be answers to this get's own requests for the record.
+    fn copies<'a>(&'a self, env: &'a Env) -> impl Iterator<Item = &'a Inflow> {
+        let len = self.evidence.len_max() as usize;
+        let asked = self.search.nodes.iter().filter_map(|it| Some((it.id(), it.asked_for_long_at?)));
+        asked.flat_map(move |(source, at)| {
+            arrivals::from(env, source, len).filter(move |it| arrivals::may_answer(env, it, at))
+        })
+    }
+
+    fn moving_copies<'a>(&'a self, env: &'a Env) -> impl Iterator<Item = &'a Inflow> {
+        self.copies(env).filter(|it| arrivals::is_moving(env, it))
+    }
+
+    pub(super) fn is_arriving(&self, env: &Env) -> bool {
+        env.cx.uplink.inflows.iter().any(|it| !it.is_empty()) && self.moving_copies(env).next().is_some()
+    }
+
+    pub(super) fn keep_watch(&mut self, env: &Env, len: usize) {
+        if arrivals::shows(env, len) {
+            self.watch.look_at = self.watch.look_at.min(env.cx.now + LOOK_INTERVAL);
+        }
+    }
+
+    /// The proven answer and its length, if it has been asked for and is all that the get lacks.
+    fn awaited(&self) -> Option<(Content, usize)> {
+        match self.evidence.finding() {
+            _ if self.state == State::AwaitingRoom => None,
+            Finding::Lacking(content @ Content::Present { len, .. }) => Some((content, len as usize)),
+            _ => None,
+        }
+    }
+
+    /// Puts the timeout off while a copy moves, and replaces a source whose copy has stopped.
+    pub(super) fn look(&mut self, env: &mut Env) -> Option<Outlook> {
+        let was_watching = std::mem::replace(&mut self.watch.look_at, Time::NEVER) != Time::NEVER;
+        let (content, len) = was_watching.then(|| self.awaited())??;
+        self.keep_watch(env, len);
+        if self.is_arriving(env) {
+            self.timeout_at = self.timeout_at.max(env.cx.now + 2 * LOOK_INTERVAL);
+        } else if let stalled @ [_, ..] = &Vec::from_iter(self.copies(env).map(|it| it.from))[..] {
+            self.add_source(env, stalled);
+            let stalled = self.search.nodes.iter_mut().filter(|it| stalled.contains(&it.id()));
+            stalled.for_each(|it| it.asked_for_long_at = None);
+        }
+        let holders = self.evidence.holders(content).map(|it| it.id());
+        let others = holders.flat_map(|holder| arrivals::from(env, holder, len));
+        Outlook::of(env, self.moving_copies(env), self.moving_copies(env).chain(others))
+    }
+
+    /// The slow line may be the source's own. If a second source has brought no more speed, it is this node's.
+    pub fn try_another_source(&mut self, env: &mut Env, outlook: Outlook) {
+        let sending = Vec::from_iter(self.moving_copies(env).map(|it| it.from));
+        let is_measured = self.moving_copies(env).all(|it| it.age >= MEASURED_AFTER)
+            && env.cx.pace.stretch(env.cx.now - self.asked_at) >= MEASURED_AFTER;
+        if is_measured && (sending.len() < 2 || outlook.time_alone * 4 / 3 < self.watch.time_alone) {
+            self.watch.time_alone = outlook.time_alone;
+            self.add_source(env, &sending);
+        }
+    }
+
+    /// Asks the holder that has gone longest without being asked for the record.
+    fn add_source(&mut self, env: &mut Env, but: &[Id]) {
+        let Some((content, _)) = self.awaited() else { return };
+        let is_fit = |member: &&Candidate| {
+            !but.contains(&member.id()) && self.evidence.holders(content).any(|it| it.id() == member.id())
+        };
+        let source = self.search.nodes.iter().filter(is_fit).min_by_key(|it| it.asked_for_long_at);
+        if let Some(source) = source.map(Candidate::id) {
+            self.sources = vec![source];
+            self.ask_with(env, true, |_, member| member.id() == source);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+"""A get of a long value is served if the lines can carry it by the deadline, and is otherwise told why not."""
+
+import subprocess
+import time
+
+import pytest
+import redis
+from harness import MIB, RINGKEEP, Node, run, wait_for
+from lab import Lab, internet
+from ringkeep import Client, RefusedError
+
+VALUE = b"v" * MIB
+
+
+def gateway_of_a_long_value(lab: Lab, *flags: str) -> Node:
+    Client(lab.form(3)[0].url).put("long", VALUE)
+    gateway = lab.add("--gateway", *flags)
+    wait_for(gateway.is_ready, "the gateway", 30)
+    return gateway
+
+
+def choke(lab: Lab, members: list[Node], kbit_s: int) -> None:
+    lines = {node.peer_addr.split(":")[1]: {"kbit_s": kbit_s} for node in members}
+    lab.emulate(wan=internet(10, 100), bad_lines=lines)
+
+
+def test_every_interface_says_that_a_line_is_too_slow(lab: Lab) -> None:
+    gateway = gateway_of_a_long_value(lab, "--deadline=3s", "--resp-deadline=3s")
+    choke(lab, lab.nodes[:3], 600)
+    reply = gateway.http("GET", "/v1/keys/long")
+    assert reply.problem == (503, "slow_line") and "retry-after" not in reply.headers
+    with pytest.raises(redis.ResponseError, match=r"^LIMIT .* too slow .* --resp-deadline"):
+        gateway.redis(socket_timeout=30).get("long")
+    command = subprocess.run([RINGKEEP, "get", "long", "--node", gateway.url], capture_output=True, check=False)
+    assert command.returncode and b"too slow" in command.stderr
+    client = Client(gateway.url, timeout=30, patience=600)
+    for call in [lambda: client.get("long"), lambda: client.get_many(["none", "long"])]:
+        with pytest.raises(RefusedError, match="503 slow_line"):
+            call()
+    assert Client([gateway.url, lab.nodes[0].url], timeout=30).get("long").value == VALUE
