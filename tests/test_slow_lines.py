@@ -1,11 +1,10 @@
 """A get of a long value is served if the lines can carry it by the deadline, and is otherwise told why not."""
 
 import subprocess
-import time
 
 import pytest
 import redis
-from harness import MIB, RINGKEEP, Node, run, wait_for
+from harness import MIB, RINGKEEP, Node, wait_for
 from lab import Lab, internet
 from ringkeep import Client, RefusedError
 
@@ -37,4 +36,17 @@ def test_every_interface_says_that_a_line_is_too_slow(lab: Lab) -> None:
     for call in [lambda: client.get("long"), lambda: client.get_many(["none", "long"])]:
         with pytest.raises(RefusedError, match="503 slow_line"):
             call()
-    assert Client([gateway.url, lab.nodes[0].url], timeout=30).get("long").value == VALUE
+    record = Client([gateway.url, lab.nodes[0].url], timeout=30).get("long")
+    assert record and record.value == VALUE
+
+
+def received(node: Node) -> int:
+    return int(node.http("GET", "/v1/status").json["process"]["bytes_received"])
+
+
+def test_a_value_that_a_slow_line_can_carry_comes_once(lab: Lab) -> None:
+    gateway = gateway_of_a_long_value(lab, "--deadline=60s")
+    choke(lab, lab.nodes[:3], 1200)
+    before = received(gateway)
+    assert gateway.http("GET", "/v1/keys/long").body == VALUE
+    assert received(gateway) - before < 1.2 * MIB

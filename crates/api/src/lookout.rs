@@ -126,7 +126,8 @@ impl Lookout {
                     sweep_at = Instant::now() + SWEEP_INTERVAL;
                 }
                 let sample = spread_keys(if is_sweep { SWEEP_KEYS } else { is_look_wanted.into() });
-                let gets = suspect.into_iter().chain(sample).map(|key| Request::Get { key });
+                // The suspect may have failed for its length, and its value would fill the line again.
+                let gets = suspect.into_iter().chain(sample).map(|key| Request::Measure { key });
                 failing = unanswered(&node, gets.collect(), READ_WAIT).await;
                 if failing.is_empty() && is_sweep {
                     failing = find_narrow_outage(&node).await;

@@ -12,6 +12,8 @@ pub struct Inflow {
     pub from: Id,
     pub len: usize,
     pub arrived_len: usize,
+    /// Bytes a second, in its best moment of late. A flow that has overshot pauses, so its mean would mislead.
+    pub best_rate: u64,
     /// Of all messages from all peers, since this one began.
     pub line_len: u64,
     /// Since its first piece, and since the last that its sender's flow has brought.
@@ -20,9 +22,11 @@ pub struct Inflow {
 }
 
 impl Inflow {
-    /// How long the rest would take at its own rate.
+    /// How long the rest would take at its best rate.
     pub(crate) fn time_left(&self) -> Duration {
-        self.age.mul_f64(self.len.saturating_sub(self.arrived_len) as f64 / self.arrived_len.max(1) as f64)
+        Duration::from_secs_f64(
+            self.len.saturating_sub(self.arrived_len) as f64 / self.best_rate.max(1) as f64,
+        )
     }
 
     /// How long all of it would take if it had the line to itself.

@@ -21,6 +21,8 @@ const HELD_BYTES_MAX: usize = 32 << 20;
 /// An export has a page on its way to a gateway from each of 256 members.
 const GATEWAY_HELD_BYTES_MAX: usize = 128 << 20;
 const FINISHED_REMEMBERED: usize = 256;
+const RATE_WINDOW: Seconds = 0.2;
+const BEST_RATE_LIFE: Seconds = 1.5;
 
 #[derive(Default)]
 pub struct Receiver {
@@ -46,12 +48,35 @@ struct Partial {
     shape: Shape,
     /// When its first piece came, and how many the receiver had had before.
     began: (Seconds, u64),
+    pace: Pace,
     /// Zero where a piece is missing.
     bytes: Vec<u8>,
     has: Vec<bool>,
     missing: usize,
     /// Of the groups that lack two pieces or more.
     parities: FxHashMap<usize, Vec<u8>>,
+}
+
+/// The best rate of late at which a message's pieces have come.
+#[derive(Default)]
+struct Pace {
+    /// When the present window began, and its pieces so far.
+    window: (Seconds, usize),
+    /// Bytes a second, and when.
+    best: (f64, Seconds),
+}
+
+impl Pace {
+    fn note(&mut self, pieces: usize, now: Seconds) {
+        self.window.1 += pieces;
+        if now - self.window.0 >= RATE_WINDOW {
+            let rate = (self.window.1 * PIECE_LEN) as f64 / (now - self.window.0);
+            if rate >= self.best.0 || now > self.best.1 + BEST_RATE_LIFE {
+                self.best = (rate, now);
+            }
+            self.window = (now, 0);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -64,7 +89,9 @@ pub struct Receipt {
 impl Partial {
     fn new(number: u16, shape: Shape, began: (Seconds, u64)) -> Partial {
         let (bytes, missing) = (vec![0; shape.len], shape.pieces());
+        let pace = Pace { window: (began.0, 0), ..Pace::default() };
         Partial {
+            pace,
             number,
             shape,
             began,
@@ -133,7 +160,9 @@ impl Receiver {
             (flow.partials[at].shape == header.shape).then_some(())?;
             let missing = flow.partials[at].missing;
             flow.partials[at].add(header.index, piece);
-            self.pieces += (missing - flow.partials[at].missing) as u64;
+            let pieces = missing - flow.partials[at].missing;
+            flow.partials[at].pace.note(pieces, arrived);
+            self.pieces += pieces as u64;
             if flow.partials[at].missing == 0 {
                 self.held_bytes -= header.shape.len;
                 receipt.message = Some((header.kind, flow.partials.swap_remove(at).bytes));
@@ -177,6 +206,7 @@ impl Receiver {
                     from: from.id(),
                     len: it.shape.len,
                     arrived_len: (it.shape.pieces() - it.missing) * PIECE_LEN,
+                    best_rate: it.pace.best.0 as u64,
                     line_len: (self.pieces - it.began.1) * PIECE_LEN as u64,
                     age: since(it.began.0),
                     silence: since(flow.heard_at),
@@ -228,7 +258,15 @@ mod tests {
         let (arrived_len, line_len) = (2 * PIECE_LEN, 3 * PIECE_LEN as u64);
         assert_eq!(
             receiver.inflows(5.0),
-            [Inflow { from: from.id(), len, arrived_len, line_len, age, silence }]
+            [Inflow {
+                from: from.id(),
+                len,
+                arrived_len,
+                best_rate: arrived_len as u64,
+                line_len,
+                age,
+                silence
+            }]
         );
     }
 

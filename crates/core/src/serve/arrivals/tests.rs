@@ -56,8 +56,12 @@ impl Scene {
                 let Message::Member(ToMember::Read(read)) = message else { continue };
                 if read.len_max as usize >= long.len() {
                     let (from, len) = (node(seat).id(), long.len() + 200);
-                    let (arrived_len, line_len, age, silence) = Default::default();
-                    copies.push((seat, read.tag, Inflow { from, len, arrived_len, line_len, age, silence }));
+                    let (arrived_len, best_rate, line_len, age, silence) = Default::default();
+                    copies.push((
+                        seat,
+                        read.tag,
+                        Inflow { from, len, arrived_len, best_rate, line_len, age, silence },
+                    ));
                 } else {
                     reports.push((seat, report_of(seat, read.tag, None)));
                 }
@@ -68,6 +72,8 @@ impl Scene {
             let carried = offered.min(self.downlink) * STEP.as_millis() as usize;
             for ((seat, tag, copy), offer) in copies.iter_mut().zip(offers) {
                 copy.arrived_len += carried * offer / offered;
+                copy.best_rate =
+                    copy.best_rate.max((1000 * offer * offered.min(self.downlink) / offered) as u64);
                 (copy.line_len, copy.age) = (copy.line_len + carried as u64, copy.age + STEP);
                 copy.silence = if offer == 0 { copy.silence + STEP } else { Duration::ZERO };
                 if copy.arrived_len >= copy.len {

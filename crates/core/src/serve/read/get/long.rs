@@ -77,7 +77,9 @@ impl Get {
         let is_measured = self.moving_copies(env).all(|it| it.age >= MEASURED_AFTER)
             && env.cx.pace.stretch(env.cx.now - self.asked_at) >= MEASURED_AFTER;
         if is_measured && (sending.len() < 2 || outlook.time_alone * 4 / 3 < self.watch.time_alone) {
-            self.watch.time_alone = outlook.time_alone;
+            let rate = self.moving_copies(env).map(|it| it.best_rate).sum::<u64>().max(1);
+            let at_best = Duration::from_secs_f64(f64::from(self.evidence.len_max()) / rate as f64);
+            self.watch.time_alone = outlook.time_alone.min(at_best);
             self.add_source(env, &sending);
         }
     }
