@@ -9,6 +9,7 @@ from lab import Lab, internet
 from ringkeep import Client, RefusedError
 
 VALUE = b"v" * MIB
+AGED = {"Ringkeep-Max-Age": "600"}
 
 
 def gateway_of_a_long_value(lab: Lab, *flags: str) -> Node:
@@ -28,7 +29,7 @@ def test_every_interface_says_that_a_line_is_too_slow(lab: Lab) -> None:
     choke(lab, lab.nodes[:3], 600)
     reply = gateway.http("GET", "/v1/keys/long")
     assert reply.problem == (503, "slow_line") and "retry-after" not in reply.headers
-    with pytest.raises(redis.ResponseError, match=r"^LIMIT .* too slow .* --resp-deadline"):
+    with pytest.raises(redis.ResponseError, match=r"^LIMIT .* too slow .*--resp-deadline"):
         gateway.redis(socket_timeout=30).get("long")
     command = subprocess.run([RINGKEEP, "get", "long", "--node", gateway.url], capture_output=True, check=False)
     assert command.returncode and b"too slow" in command.stderr
@@ -41,12 +42,20 @@ def test_every_interface_says_that_a_line_is_too_slow(lab: Lab) -> None:
 
 
 def received(node: Node) -> int:
-    return int(node.http("GET", "/v1/status").json["process"]["bytes_received"])
+    series = b"\nringkeep_peer_received_bytes_total "
+    return int(node.http("GET", "/metrics").body.split(series)[1].split()[0])
 
 
-def test_a_value_that_a_slow_line_can_carry_comes_once(lab: Lab) -> None:
+def test_a_get_that_allows_an_age_is_told_so_too(lab: Lab) -> None:
+    gateway = gateway_of_a_long_value(lab, "--deadline=4s")
+    choke(lab, lab.nodes[:3], 600)
+    assert gateway.http("GET", "/v1/keys/long", headers=AGED).problem == (503, "slow_line")
+
+
+@pytest.mark.parametrize("headers", [{}, AGED])
+def test_a_value_that_a_slow_line_can_carry_comes_once(lab: Lab, headers: dict[str, str]) -> None:
     gateway = gateway_of_a_long_value(lab, "--deadline=60s")
     choke(lab, lab.nodes[:3], 1200)
     before = received(gateway)
-    assert gateway.http("GET", "/v1/keys/long").body == VALUE
+    assert gateway.http("GET", "/v1/keys/long", headers=headers).body == VALUE
     assert received(gateway) - before < 1.2 * MIB

@@ -1,5 +1,7 @@
 # A long MGET was told to try again, for ever
 
+> Superseded by [A value that no line could carry was told to try again](a-slow-line-was-told-to-try-again.md), as to what is left.
+
 **Found by** a test of other systems' bug reports. An idle ring answered an `MGET` of 60,000 records of 500 bytes with `-TRYAGAIN` in 18 of 18 tries.
 
 **Cause.** Each key was charged 768 bytes until the reply left, so 47 MB of bookkeeping and 30 MB of values passed the 72 MiB that a lease may take. Any lease that could not grow meant "overloaded".

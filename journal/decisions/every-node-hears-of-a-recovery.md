@@ -1,6 +1,7 @@
 # Every node hears of a recovery
 
 > Superseded by [Word of a recovery has a mandate](word-of-a-recovery-has-a-mandate.md), as to which word counts.
+> Superseded by [A lease would stop old members](a-lease-would-stop-old-members.md), as to what stays.
 
 **Problem.** A recovered range's old members serve behind a cut until they hear of it. In 0.4.1 their owner [asked through nodes that it had known](../bugs/a-half-healed-cut-hid-a-recovery.md).
 A gateway or a newcomer was no such node, and beside one they served old values and took puts for as long as anyone watched.

@@ -1,5 +1,7 @@
 # What a recovery can't know
 
+> Superseded by [A lease would stop old members](a-lease-would-stop-old-members.md), as to members behind a cut.
+
 Three losses had been called impossible to fix. This is an attempt to refute each argument, and to break [the rebuilt recovery](draft-then-decide.md).
 
 ## Members that return behind a cut: it stands

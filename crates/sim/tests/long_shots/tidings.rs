@@ -50,12 +50,21 @@ impl Exile {
         (0..MACHINES).rev().find(|m| !self.old.contains(m)).unwrap()
     }
 
-    fn recover(&mut self) -> Checked {
+    fn recover_after(&mut self, wait: Micros) -> Checked {
         let (survivor, ring) = (self.survivor(), &mut self.ring);
-        ring.run_for(15 * SECOND)?;
+        ring.run_for(wait)?;
         let span = Span::new(ring.world.machines[0].id().next(), ring.world.machines[1].id());
         assert!(ring.recover(survivor, span)? && ring.put(survivor, &self.key)?.is_ok());
-        assert_eq!(ring.version(1, &self.key)?, self.stale, "the old members don't serve behind the cut");
+        Ok(())
+    }
+
+    fn recover(&mut self) -> Checked {
+        self.recover_after(15 * SECOND)?;
+        assert_eq!(
+            self.ring.version(1, &self.key)?,
+            self.stale,
+            "the old members don't serve behind the cut"
+        );
         Ok(())
     }
 
@@ -89,6 +98,21 @@ impl Exile {
             assert_eq!(ring.version(0, key)?, version, "old members took a put");
         }
         ring.finish()
+    }
+}
+
+/// Three nodes of fourteen, which have had a quarter of an hour to notice. They may refuse.
+#[test]
+#[should_panic(expected = "old members gave a replaced value")]
+fn known_issue_old_members_serve_behind_a_cut() {
+    let story = || {
+        let mut exile = Exile::begin(1, settings())?;
+        exile.recover_after(900 * SECOND)?;
+        let get = exile.ring.begin_get(1, &exile.key);
+        exile.ring.wait_for(&[get]).map(|mut answers| (answers.remove(0), exile.stale))
+    };
+    if let (Ok(Response::Value(record)), stale) = story().expect("the set-up failed") {
+        assert_ne!(record.map(|it| it.version), stale, "old members gave a replaced value");
     }
 }
 
