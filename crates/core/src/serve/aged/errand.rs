@@ -1,10 +1,12 @@
 //! One search for a young state of a key: at its hub if it is hot, and then at one member after another, the nearest first.
 
+use std::iter::once;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
 use super::Client;
+use crate::context::inflow::Inflow;
 use crate::context::links::backoff;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::rules::ages::Now;
@@ -54,12 +56,12 @@ pub(super) enum Wait {
     Over,
 }
 
-/// The node that was asked for a long record, where the transport can tell how that is coming on.
+/// The node that has offered a long record, where the transport can tell how that is coming on.
 #[derive(Clone, Copy)]
 struct Source {
-    id: Id,
-    asked_at: Time,
-    timeout_at: Time,
+    contact: Contact,
+    /// When it was asked, and when it will be late. Not yet, while a plain get may bring the record.
+    asked: Option<(Time, Time)>,
 }
 
 pub(super) struct Errand {
@@ -218,6 +220,15 @@ impl Errand {
     }
 
     pub fn ask_for_long(&mut self, env: &mut Env, from: &Contact, len: usize) {
+        if self.stage != Stage::Seeking && arrivals::shows(env, len) {
+            (self.awaited_len, self.wake_at) = (len, env.cx.now + LOOK_INTERVAL);
+            self.source = Some(Source { contact: *from, asked: None });
+        } else {
+            self.ask_for_long_now(env, from, len);
+        }
+    }
+
+    fn ask_for_long_now(&mut self, env: &mut Env, from: &Contact, len: usize) {
         let peek = Peek { len_max: len as u32, ..self.peek };
         match self.is_member(from.id()) {
             true => env.cx.send(from, ToMember::Peek(peek)),
@@ -227,25 +238,44 @@ impl Errand {
         (self.awaited_len, self.wake_at) = (len, env.cx.now + wait);
         self.source = None;
         if arrivals::shows(env, len) {
-            self.source = Some(Source { id: from.id(), asked_at: env.cx.now, timeout_at: self.wake_at });
+            self.source = Some(Source { contact: *from, asked: Some((env.cx.now, self.wake_at)) });
             self.wake_at = env.cx.now + LOOK_INTERVAL;
         }
     }
 
-    pub fn look(&mut self, env: &Env) -> Wait {
-        let Some(Source { id, asked_at, timeout_at }) = self.source else { return Wait::Over };
-        let copy =
-            arrivals::from(env, id, self.awaited_len).find(|it| arrivals::may_answer(env, it, asked_at));
-        if copy.map_or(env.cx.now >= timeout_at, |it| !arrivals::is_moving(env, it)) {
-            self.source = None;
-            return Wait::Over;
-        }
+    pub fn look(&mut self, env: &mut Env) -> Wait {
+        let Some(Source { contact, asked }) = self.source else { return Wait::Over };
+        let len = self.awaited_len;
         self.wake_at = env.cx.now + LOOK_INTERVAL;
-        let outlook = Outlook::of(env, copy.into_iter(), copy.into_iter());
-        match outlook.zip(self.waiters.iter().map(|it| it.client.deadline).min()) {
-            Some((outlook, deadline)) if outlook.is_hopeless(env, deadline) => Wait::TooLong,
-            _ => Wait::GoesOn,
+        let Some((asked_at, timeout_at)) = asked else {
+            let is_on_its_way = |member: &Candidate| {
+                let mut copies = arrivals::from(env, member.id(), len);
+                copies.any(|it| arrivals::is_moving(env, it) && !self.is_too_late(env, it))
+            };
+            if self.waiters.iter().any(|it| it.failure.is_some())
+                || !self.search.nodes.iter().any(is_on_its_way)
+            {
+                self.ask_for_long_now(env, &contact, len);
+            }
+            return Wait::GoesOn;
+        };
+        match arrivals::from(env, contact.id(), len).find(|it| arrivals::may_answer(env, it, asked_at)) {
+            None if env.cx.now < timeout_at => Wait::GoesOn,
+            Some(copy) if arrivals::is_moving(env, copy) => match self.is_too_late(env, copy) {
+                true => Wait::TooLong,
+                false => Wait::GoesOn,
+            },
+            _ => {
+                self.source = None;
+                Wait::Over
+            }
         }
+    }
+
+    fn is_too_late(&self, env: &Env, copy: &Inflow) -> bool {
+        let outlook = Outlook::of(env, once(copy), once(copy));
+        outlook
+            .is_some_and(|outlook| self.waiters.iter().any(|it| outlook.is_hopeless(env, it.client.deadline)))
     }
 
     pub fn race(&mut self, env: &Env) {
