@@ -28,17 +28,22 @@ def test_every_interface_says_that_a_line_is_too_slow(lab: Lab) -> None:
     gateway = gateway_of_a_long_value(lab, "--deadline=3s", "--resp-deadline=3s")
     choke(lab, lab.nodes[:3], 600)
     reply = gateway.http("GET", "/v1/keys/long")
-    assert reply.problem == (503, "slow_line") and "retry-after" not in reply.headers
+    assert reply.problem == (503, "slow_line")
+    assert "retry-after" not in reply.headers
     with pytest.raises(redis.ResponseError, match=r"^LIMIT .* too slow .*--resp-deadline"):
         gateway.redis(socket_timeout=30).get("long")
-    command = subprocess.run([RINGKEEP, "get", "long", "--node", gateway.url], capture_output=True, check=False)
-    assert command.returncode and b"too slow" in command.stderr
+    command = subprocess.run(
+        [RINGKEEP, "get", "long", "--node", gateway.url], capture_output=True, check=False
+    )
+    assert command.returncode
+    assert b"too slow" in command.stderr
     client = Client(gateway.url, timeout=30, patience=600)
     for call in [lambda: client.get("long"), lambda: client.get_many(["none", "long"])]:
         with pytest.raises(RefusedError, match="503 slow_line"):
             call()
     record = Client([gateway.url, lab.nodes[0].url], timeout=30).get("long")
-    assert record and record.value == VALUE
+    assert record
+    assert record.value == VALUE
 
 
 def received(node: Node) -> int:
