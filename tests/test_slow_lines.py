@@ -1,4 +1,4 @@
-"""A get of a long value is served if the lines can carry it by the deadline, and is otherwise told why not."""
+"""A get of a long value is served if the lines can carry it in time, and is otherwise told why not."""
 
 import subprocess
 
