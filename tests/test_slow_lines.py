@@ -38,9 +38,10 @@ def test_every_interface_says_that_a_line_is_too_slow(lab: Lab) -> None:
     assert command.returncode
     assert b"too slow" in command.stderr
     client = Client(gateway.url, timeout=30, patience=600)
-    for call in [lambda: client.get("long"), lambda: client.get_many(["none", "long"])]:
-        with pytest.raises(RefusedError, match="503 slow_line"):
-            call()
+    with pytest.raises(RefusedError, match="503 slow_line"):
+        client.get("long")
+    with pytest.raises(RefusedError, match="503 slow_line"):
+        client.get_many(["none", "long"])
     record = Client([gateway.url, lab.nodes[0].url], timeout=30).get("long")
     assert record
     assert record.value == VALUE
