@@ -17,26 +17,29 @@ const NODES: usize = 12;
 
 pub fn under_load(trial: &mut Trial) -> Result<()> {
     let (old, new) = (trial.ring.options.binary.clone(), trial.binary.clone());
-    trial.begin(NODES)?;
+    // In a ring that is still leaving the release before the last, two more nodes go by way of the last.
+    let between = trial.last_release.clone().filter(|last| *last != old);
+    trial.begin(NODES + if between.is_some() { 2 } else { 0 })?;
     // Nothing touches these again, so only the old release ever wrote them.
     let keys = trial.new_keys("", "", trial.scaled(5000, 50_000));
     trial.fill(&keys, 500)?;
     let mut order = trial.members();
     order.shuffle(&mut rand::rng());
-    let (early, late) = order.split_at(NODES * 2 / 3);
+    let (direct, indirect) = order.split_at(NODES);
+    let (early, late) = direct.split_at(NODES * 2 / 3);
     trial.ring.options.binary = new.clone();
     early.iter().enumerate().try_for_each(|(turn, &node)| upgrade(trial, node, turn))?;
-    // In a ring that is still leaving the release before the last, all three meet.
-    let between = trial.last_release.clone().filter(|last| *last != old);
     if let Some(between) = &between {
-        [late[0], late[1]].into_iter().try_for_each(|node| replace(trial, node, between, 0))?;
+        indirect.iter().try_for_each(|&node| replace(trial, node, between, 0))?;
     }
     stay_mixed(trial)?;
 
     // Nodes of each release join through one of the other, leave, and die for good.
     let old_newcomer = join(trial, &old, early[0])?;
-    join(trial, &new, late[0])?;
-    for leaver in [late[1], early[1]] {
+    for &seed in [&late[0]].into_iter().chain(indirect.first()) {
+        join(trial, &new, seed)?;
+    }
+    for &leaver in [&late[1], &early[1]].into_iter().chain(indirect.last()) {
         trial.hand_over(&[leaver])?;
         trial.await_clean_exit(leaver)?;
         trial.await_healed()?;
@@ -49,6 +52,7 @@ pub fn under_load(trial: &mut Trial) -> Result<()> {
     trial.start_traffic();
     [late[0], late[3], old_newcomer]
         .iter()
+        .chain(indirect.first())
         .enumerate()
         .try_for_each(|(turn, &node)| upgrade(trial, node, turn))
 }
@@ -124,9 +128,23 @@ pub fn with_revocations(trial: &mut Trial) -> Result<()> {
     ensure_export_matches_count(trial, 3)
 }
 
-/// The ring shuts the earlier release out while a member and a gateway of it run, another member comes back unaware,
-/// and an upgraded one crashes. None of them, nor a disk from before, may then be seated or answer.
+/// Straight to the last switch, which a gateway of the earlier release holds back until `--now`.
 pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
+    pass_switch(trial, Release::CURRENT, true)
+}
+
+/// With no gateway and no `--now`, so that the switch is thrown as soon as the command finds it safe.
+pub fn with_an_unforced_switch(trial: &mut Trial) -> Result<()> {
+    pass_switch(trial, first_switch_after(&trial.ring.options.binary)?, false)
+}
+
+fn first_switch_after(binary: &Path) -> Result<Release> {
+    Ok(if release_of(binary)? < Release::SWITCH { Release::SWITCH } else { Release::SWITCH_0_5_1 })
+}
+
+/// The ring shuts the earlier release out while a member of it runs, another member comes back unaware,
+/// and an upgraded one crashes. None of them, nor a disk from before, may then be seated or answer.
+fn pass_switch(trial: &mut Trial, switch: Release, has_gateway: bool) -> Result<()> {
     let (old, new) = (trial.ring.options.binary.clone(), trial.binary.clone());
     trial.begin(usize::from(trial.ring.options.replicas) + 4)?;
     let keys = trial.new_keys("", "", trial.scaled(3000, 30_000));
@@ -134,9 +152,9 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     let (doomed, key) = (&keys[300..1300], trial.spec(0).data.display().to_string());
     let [laggard, away, restored, victim] = [1, 2, 3, 4];
     let old_disk = trial.snapshot(restored)?;
-    let gateway = trial.ring.create_gateway()?;
-    trial.ring.private_gateway = Some(gateway);
-    trial.start_and_question(gateway, &trial.sample_keys())?;
+    let gateway = has_gateway.then(|| trial.ring.create_gateway()).transpose()?;
+    trial.ring.private_gateway = gateway;
+    gateway.iter().try_for_each(|&gateway| trial.start_and_question(gateway, &trial.sample_keys()))?;
     trial.ring.options.binary = new.clone();
     for (turn, node) in trial.all_but(&[laggard, away]).into_iter().enumerate() {
         upgrade(trial, node, turn)?;
@@ -147,48 +165,46 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.start_and_question(victim, &trial.sample_keys())?;
     trial.await_healed()?;
     upgrade(trial, victim, 0)?;
-    ensure!(awaits_switch(trial, 0)?, "the switch was thrown unasked");
-    ensure!(
-        release_of(&old)? >= Release::SWITCH || asks_for_switch(trial, 0)?,
-        "`status` does not name the switch"
-    );
+    ensure_switch(trial, 0, switch, false).context("before any order")?;
 
     trial.kill(&[away]);
     trial.await_healed()?;
     trial.fault("require-version");
     trial.barred_binary = Some(old.clone());
     trial.spare_if_barred(laggard);
-    let outdated = [laggard, away, restored, gateway];
-    trial.expect_available_except_through(&[laggard, away, gateway]);
+    let shut_out = [&[laggard, away], gateway.as_slice()].concat();
+    let outdated = [&shut_out[..], &[restored]].concat();
+    trial.expect_available_except_through(&shut_out);
     trial.add_gets_through(laggard);
-    let current = Release::CURRENT.to_string();
-    let require = ["require-version", &current, "--data", &key];
+    let version = switch.to_string();
+    let require = ["require-version", &version, "--data", &key];
     order(trial, 0, &[&require[..], &["--wait", "0s"]].concat(), Some("nobody is shut out yet"))?;
-    ensure!(
-        awaits_switch(trial, 0)?,
-        "the switch was thrown while a node of the earlier release held ranges"
-    );
+    ensure_switch(trial, 0, switch, false).context("while a node of the earlier release holds ranges")?;
     trial.start(away)?;
     std::thread::sleep(Duration::from_millis(rand::random_range(0..4000)));
     trial.kill(&[victim]);
-    let gateway_id = trial.status(gateway)?.id;
-    trial.within(Duration::from_secs(90), "only the gateway holds the switch back", |trial| {
-        let words = format!("the last two minutes: gateway {gateway_id}");
-        order(trial, 0, &[&require[..], &["--wait", "2s"]].concat(), Some(&words))
-    })?;
-    ensure!(awaits_switch(trial, 0)?, "the switch was thrown on a gateway in use");
-    let output = trial.command(0, &[&require[..], &["--wait", "90s", "--now"]].concat())?;
-    let named = format!("will refuse gateway {gateway_id}");
-    ensure!(
-        output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&named),
-        "{output:?}"
-    );
+    if let Some(gateway) = gateway {
+        let gateway_id = trial.status(gateway)?.id;
+        trial.within(Duration::from_secs(90), "only the gateway holds the switch back", |trial| {
+            let words = format!("the last two minutes: gateway {gateway_id}");
+            order(trial, 0, &[&require[..], &["--wait", "2s"]].concat(), Some(&words))
+        })?;
+        ensure_switch(trial, 0, switch, false).context("while a gateway of the earlier release is in use")?;
+        let output = trial.command(0, &[&require[..], &["--wait", "90s", "--now"]].concat())?;
+        let named = format!("will refuse gateway {gateway_id}");
+        ensure!(
+            output.status.success() && String::from_utf8_lossy(&output.stdout).contains(&named),
+            "{output:?}"
+        );
+    } else {
+        order(trial, 0, &[&require[..], &["--wait", "90s"]].concat(), None)?;
+    }
     for node in [laggard, away] {
         ensure!(trial.status(node)?.ranges.is_empty(), "node {node} of the earlier release holds ranges");
     }
     let upgraded = trial.all_but(&[laggard, away]);
     for &node in &upgraded {
-        ensure!(!awaits_switch(trial, node)?, "node {node} has not heard of the switch");
+        ensure_switch(trial, node, switch, true)?;
     }
     trial.delete_all(&upgraded, &doomed[..500])?;
     trial.start_and_question(victim, &doomed[..32])?;
@@ -199,8 +215,9 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.spec(victim).binary = old.clone();
     trial.start(victim)?;
     let (status, log) = (trial.await_exit(victim, HEALING)?, trial.log_of(victim));
+    let format = if switch == Release::SWITCH { 4 } else { 5 };
     ensure!(
-        !status.success() && log.contains("disk format 5"),
+        !status.success() && log.contains(&format!("disk format {format}")),
         "it took a folder from after the switch: {log}"
     );
     trial.spec(victim).binary = new.clone();
@@ -212,13 +229,13 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.start_and_question(restored, &doomed[968..])?;
     trial.get_all(&[restored], &keys[..1500])?;
     trial.await_healed_among(&trial.all_but(&[laggard, away]), Duration::ZERO)?;
-    ensure!(!awaits_switch(trial, restored)?, "an old disk has not heard of the switch");
+    ensure_switch(trial, restored, switch, true).context("on an old disk")?;
     trial.expect_available_except_through(&outdated);
     trial.restore(restored, &old_disk)?;
     trial.spec(restored).binary = old.clone();
     trial.start(restored)?;
     trial.await_healed_among(&trial.all_but(&outdated), Duration::ZERO)?;
-    ensure_refused(trial, &outdated, Release::CURRENT, &doomed[968..])?;
+    ensure_refused(trial, &outdated, switch, &doomed[968..])?;
     let latecomer = trial.create()?;
     // The refused nodes would let it in among themselves.
     trial.spec(latecomer).join = vec![trial.spec(0).peer];
@@ -230,7 +247,7 @@ pub fn with_the_switch(trial: &mut Trial) -> Result<()> {
     trial.stop_traffic();
     trial.kill(&outdated);
     trial.start_traffic();
-    for node in outdated {
+    for &node in &outdated {
         trial.spec(node).binary = new.clone();
         trial.start_and_question(node, &doomed[968..])?;
         trial.await_healed_among(&trial.members(), Duration::ZERO)?;
@@ -258,8 +275,7 @@ pub fn with_an_old_quorum(trial: &mut Trial) -> Result<()> {
     trial.barred_binary = Some(old.clone());
     office.iter().for_each(|&node| trial.spare_if_barred(node));
     trial.expect_available_except_through(office);
-    // The first switch that shuts them out. `with_the_switch` goes straight to the last.
-    let switch = if release_of(&old)? < Release::SWITCH { Release::SWITCH } else { Release::SWITCH_0_5_1 };
+    let switch = first_switch_after(&old)?;
     let (version, key) = (switch.to_string(), trial.spec(0).data.display().to_string());
     order(trial, rest[0], &["require-version", &version, "--now", "--wait", "90s", "--data", &key], None)?;
     trial.await_healed_among(rest, Duration::ZERO)?;
@@ -304,16 +320,22 @@ fn ensure_refused(
     Ok(())
 }
 
-fn awaits_switch(trial: &mut Trial, via: usize) -> Result<bool> {
+/// Both the node's notices and its `status` must say whether that switch is thrown.
+fn ensure_switch(trial: &mut Trial, via: usize, switch: Release, is_thrown: bool) -> Result<()> {
     let notices: Vec<Notice> = ringkeep_load::http::get_json(trial.spec(via).endpoint.http, "/v1/notices")?;
-    let has_heard = notices.iter().any(|it| it.decree() == Some(Decree::ShutOutBefore(Release::CURRENT)));
-    Ok(!has_heard || asks_for_switch(trial, via)?)
-}
-
-fn asks_for_switch(trial: &mut Trial, via: usize) -> Result<bool> {
+    let has_heard = notices.iter().any(|it| it.decree() == Some(Decree::ShutOutBefore(switch)));
+    ensure!(has_heard == is_thrown, "node {via} has heard of the switch of {switch}: {has_heard}");
     let output = trial.command(via, &["status"])?;
-    ensure!(output.status.success(), "{output:?}");
-    Ok(String::from_utf8_lossy(&output.stdout).contains("require-version"))
+    let status = String::from_utf8_lossy(&output.stdout);
+    let names_command = status.contains(&format!("require-version {}", Release::CURRENT));
+    let protection = if switch == Release::SWITCH { "a revoked invitation" } else { "missed an `erase`" };
+    ensure!(
+        output.status.success()
+            && status.contains(protection) != is_thrown
+            && names_command == (!is_thrown || switch < Release::CURRENT),
+        "`status` of node {via} is wrong about the switch of {switch}: {output:?}"
+    );
+    Ok(())
 }
 
 /// Runs a command that must succeed, or else fail with those words.
