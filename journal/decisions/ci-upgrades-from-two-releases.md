@@ -12,4 +12,6 @@
 That adds five runs of one core each, of about one to two and a half minutes, to a step that has 16 cores. Both releases are built in one target folder, so the second compiles only what differs.
 A ring that begins on 0.4.1, makes its switch under 0.5.0 and only then goes to 0.5.1 would take twice as long. It was [run once](../bugs/shut-out-nodes-served-old-records.md) instead.
 
+A [second reading](../figures/second-readings-of-changed-tests.md#the-upgrade-scenarios) found that this had weakened four scenarios. The two nodes are now added to the twelve, and `upgrade-switch-unforced` makes two more runs.
+
 The suite asks each program for its version, so the order of the flags does not matter.
