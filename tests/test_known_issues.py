@@ -8,10 +8,13 @@ import os
 import shutil
 import socket
 import subprocess
+import threading
 import time
+import zlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
 
@@ -232,3 +235,37 @@ def test_a_cut_off_third_is_refused_a_recovery(tmp_path: Path) -> None:
         recovered = exit_code(nodes[0], "recover", f"--data={lab.founder}", "--yes")
         with the_bug():
             assert recovered == 2
+
+
+def test_an_old_nodes_walk_is_refused_a_recovery(lab: Lab) -> None:
+    desk = lab.form(5)[0]
+    for process in lab.processes[3:]:
+        process.kill()
+    wait_for(lambda: len(desk.http("GET", "/v1/check").json.get("no_quorum", [])) > 0, "a lost range")
+
+    class AsOldNode(BaseHTTPRequestHandler):
+        """Release 0.5.0 says nothing of caches."""
+
+        def do_GET(self) -> None:
+            answer = desk.http("GET", self.path).json
+            for lost in answer.get("no_quorum", []):
+                del lost["cached"], lost["must_upgrade"]
+            body = json.dumps(answer).encode()
+            self.send_response(200)
+            self.send_header("Content-Type", "application/json")
+            self.send_header(
+                "Ringkeep-Receipt", f"{self.headers['Ringkeep-Request-Id']} 200 {zlib.crc32(body):08x}"
+            )
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), AsOldNode) as old:
+        threading.Thread(target=old.serve_forever, daemon=True).start()
+        words = ["recover", f"--data={lab.founder}", f"--node=http://127.0.0.1:{old.server_port}"]
+        ran = subprocess.run(
+            [RINGKEEP, *words], check=False, stdin=subprocess.DEVNULL, capture_output=True, timeout=120
+        )
+        old.shutdown()
+    assert b"has no quorum" in ran.stdout + ran.stderr
+    with the_bug():
+        assert b"upgrade" in ran.stdout + ran.stderr

@@ -191,5 +191,8 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
         risk => risk.words(),
     };
     lines.push(format!("    recovery   {recovery}"));
+    lines.extend(range.must_upgrade.iter().map(|peer| {
+        format!("    upgrade    {} first: it would do the recovery, and reads no caches", words::peer(peer))
+    }));
     lines
 }

@@ -150,6 +150,9 @@ pub struct LostRange {
     /// Likewise, the former members that may have its records in their caches. Those can be old.
     #[serde(default)]
     pub cached: Vec<Peer>,
+    /// The node that would carry out the recovery, if it is too old to read those. `ringkeep recover` then refuses.
+    #[serde(default)]
+    pub must_upgrade: Vec<Peer>,
     /// The members that don't answer.
     pub waiting_for: Vec<Peer>,
     /// Members that answer and have no vote: their disks were emptied, damaged or old, or they were long away.

@@ -107,7 +107,8 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     });
     let (mut tasks, mut doubts) = (Vec::new(), Doubts::default());
     let is_wanted = |range: &&LostRange| is_intact(range) || !args.intact;
-    for range in listed.iter().filter(is_wanted).filter(|range| can_be_seated(&check, range)) {
+    let is_ready = |range: &&LostRange| can_be_seated(&check, range) && range.must_upgrade.is_empty();
+    for range in listed.iter().filter(is_wanted).filter(is_ready) {
         let agreed = plan_of(range)?;
         date(&agreed, &check)?;
         tasks.push(Task { range, agreed, is_over: false });
@@ -292,7 +293,8 @@ async fn carry_out(
             if is_filling || lost.iter().any(|range| range.is_recovering) {
                 moved_at = Instant::now();
             }
-            for range in lost.into_iter().filter(|range| !task.is_over && !range.is_recovering) {
+            let is_ready = |range: &&LostRange| !range.is_recovering && range.must_upgrade.is_empty();
+            for range in lost.into_iter().filter(|_| !task.is_over).filter(is_ready) {
                 let plan = plan_of(range)?;
                 let now = date(&plan, &check)?;
                 let agreed = open_spans(range).filter_map(|span| plan.order(span, &task.agreed, now));

@@ -133,7 +133,7 @@ fn need_at_recovery(message: &ToRecovery) -> Need<'_> {
     match message {
         ToRecovery::Errand { span, nonce, errand } => match errand {
             Errand::Hold(hold) => Need::MandateToHold(*span, hold),
-            Errand::Call(_)
+            Errand::Call(..)
             | Errand::List
             | Errand::Lend(_)
             | Errand::Draft(..)

@@ -25,8 +25,9 @@ pub enum ToRecovery {
 #[rustfmt::skip]
 pub enum Errand {
     /// Calls the roll. A party also takes it as word that the agent is still at work.
-    /// It names the recovery's epoch, if that reads the receiver's spare copies or has no need of them.
-    #[n(0)] Call(#[n(0)] Option<u64>),
+    /// It names the recovery's epoch, if that reads the receiver's spare copies or has no need of them, and then also
+    /// the recoveries that the span has had before.
+    #[n(0)] Call(#[n(0)] Option<u64>, #[cbor(n(1), default, skip_if = "Vec::is_empty")] Vec<(Span, u64)>),
     #[n(1)] Hold(#[n(0)] Box<Hold>),
     #[n(2)] List,
     #[n(3)] Lend(#[n(0)] Vec<Id>),

@@ -1,5 +1,6 @@
 //! A range moves wholly to newcomers, which die. What its former members still have is then the last copy.
 
+use ringkeep_core::census::{Census, Service};
 use ringkeep_core::{Doubtful, Id, RecoveryOrder, Span, Table, Version};
 use ringkeep_sim::{Checked, Micros, Ring, SECOND, Settings};
 
@@ -212,5 +213,58 @@ fn an_intact_recovery_has_no_spare_copy_set_aside() -> Checked {
     assert!(story.ring.recover_intact(0, story.span)?);
     story.age_caches()?;
     assert_eq!([Table::SetAside, Table::Cache].map(|table| story.rows(table)), [0, 0]);
+    Ok(())
+}
+
+/// They return while the range is down again, so the second recovery is the only one that they meet.
+#[test]
+fn a_second_recovery_hides_no_first_that_passed_spare_copies_over() -> Checked {
+    for (wait, is_intact) in [0, LOOSE_LIFE].into_iter().flat_map(|wait| [(wait, false), (wait, true)]) {
+        let mut story = Story::moved(Settings::default())?;
+        story.ring.run_for(wait)?;
+        FORMER.into_iter().for_each(|m| story.ring.world.crash(m));
+        story.lose_newcomers()?;
+        story.replace_newcomers();
+        story.ring.run_for(10 * SECOND)?;
+        assert!(story.recover(None)?.is_empty());
+        story.ring.run_for(LOOSE_LIFE)?;
+        let mut members = story.ring.running();
+        members.retain(|m| story.ring.range_at(*m, &story.keys[0]).is_some());
+        if is_intact {
+            members.iter().for_each(|m| story.ring.world.crash(*m));
+            story.ring.world.destroy(members[0]);
+            members[1..].iter().for_each(|m| story.ring.world.start(*m));
+        } else {
+            story.lose(&members[1..])?;
+        }
+        FORMER.into_iter().for_each(|m| story.ring.world.start(m));
+        story.ring.run_for(15 * SECOND)?;
+        match is_intact {
+            true => assert!(story.ring.recover_intact(0, story.span)?),
+            false => assert!(story.recover(Some(Doubtful::SetAside))?.is_empty()),
+        }
+        story.age_caches()?;
+        story.ring.run_for(LOOSE_LIFE)?;
+        for m in FORMER {
+            let set_aside = story.ring.world.machines[m].disk.ids(Table::SetAside).len();
+            assert_eq!(set_aside, KEYS, "{wait} {is_intact} {m}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_walk_names_an_agent_that_is_too_old_for_the_listed_caches() -> Checked {
+    let mut story = Story::moved(Settings::default())?;
+    story.ring.run_for(LOOSE_LIFE)?;
+    story.lose(&[story.newcomers[1], story.newcomers[2]])?;
+    let (mut statuses, member) = (story.ring.walk(0)?, story.ring.world.machines[story.newcomers[0]].id());
+    for expected in [None, Some(member)] {
+        statuses.iter_mut().filter(|it| Some(it.me.id()) == expected).for_each(|it| it.stock.cached = None);
+        let census = Census::take(&statuses);
+        let has_keys = |spans: Vec<Span>| spans.iter().any(|span| span.contains(story.span.last));
+        let lost = census.with(Service::Lost).find(|it| has_keys(it.spans())).unwrap();
+        assert_eq!(census.outdated_agent(lost).map(|agent| agent.id()), expected);
+    }
     Ok(())
 }

@@ -377,7 +377,9 @@ impl Merge {
             let cached = |node| listings[node].cache.keys.get(&id).copied().unwrap_or_default();
             let cached = Vec::from_iter(nodes.iter().map(cached));
             let believed = Vec::from_iter(bytes::mended(&cached).into_iter().map(|(trace, _)| trace));
-            let ruling = parties.survivors_at(id).heed_caches(outcome, &believed);
+            let ruling = parties.survivors_at(id).heed_caches(outcome, &believed, &is_altered);
+            let replaced = due.filter(|_| ruling.passes_over_others);
+            let replaced = replaced.and_then(|(due, _)| shown.iter().position(|it| it.has_record_of(due)));
             let is_in_doubt = is_in_doubt && ruling.taken.is_none()
                 || ruling.is_in_doubt && self.looks_for_doubts() && !is_the_rings_own(id);
             let due = ruling.taken.map(|place| &believed[place]).or(due.map(|(due, _)| due));
@@ -386,7 +388,7 @@ impl Merge {
 
             let (have, mut lack): (Vec<_>, Vec<_>) = nodes.iter().zip(shown).partition(|(_, it)| is_due(it));
             let loser = left_out.filter(|it| shown[*it].record.is_some_and(|own| Some(own) != newest));
-            let losers = Vec::from_iter(loser.into_iter().chain(ruling.passed_over));
+            let losers = Vec::from_iter(loser.into_iter().chain(replaced).chain(ruling.passed_over));
             for &place in &losers {
                 passed_over.insert((nodes[place], id), None);
                 loans.entry(nodes[place]).or_default().push(id);

@@ -30,10 +30,12 @@ pub(super) fn run(
 ) {
     let now = env.cx.pace.real_now();
     let done = match (errand, live_draft(env, span, nonce)) {
-        (Errand::Call(epoch), draft) => {
+        (Errand::Call(epoch, earlier), draft) => {
             draft.into_iter().for_each(|draft| draft.lapses_at = now + LEASE);
-            let is_possible = |epoch: &u64| *epoch < RecoveryOrder::EPOCH_MAX;
-            epoch.filter(is_possible).into_iter().for_each(|epoch| env.disk.note_heeded(span, epoch));
+            if let Some(epoch) = epoch.filter(|epoch| *epoch < RecoveryOrder::EPOCH_MAX) {
+                let earlier = earlier.into_iter().chain(env.herald.lore.known.within(span));
+                env.disk.note_heeded(span, epoch, earlier);
+            }
             if env.cx.me.intake == Intake::Full {
                 // That cuts the index. It is seated only if it lacks nothing, which a rough summary may not show.
                 env.disk.summary(span);

@@ -22,6 +22,8 @@ pub struct Ruling {
     pub taken: Option<usize>,
     /// Those with another value, which is not known to be older.
     pub passed_over: Vec<usize>,
+    /// Whether that goes for the other copies' value too.
+    pub passes_over_others: bool,
     pub is_in_doubt: bool,
 }
 
@@ -36,21 +38,34 @@ impl Survivors<'_> {
     }
 
     /// `cached` has a trace for each survivor, which is empty unless it has cached the key.
-    pub fn heed_caches(&self, others: Outcome, cached: &[Trace]) -> Ruling {
+    pub fn heed_caches(&self, others: Outcome, cached: &[Trace], is_altered: &[bool]) -> Ruling {
         let rows = || cached.iter().enumerate().filter(|(_, row)| row.record.is_some());
         let newest = rows()
             .max_by_key(|(place, row)| (row.date, self.cached_by(*place, row), row.is_grave))
             .filter(|(_, row)| others.date.is_none() || row.date > others.date);
         let of_row =
             |(_, row): (_, &Trace)| Outcome { date: row.date, record: row.record, is_live: !row.is_grave };
-        let outcome = newest.map_or(others, of_row);
-        let is_older = |place, row| self.cached_by(place, row).is_some_and(|by| Some(by) <= outcome.date);
-        let rivals = || rows().filter(|(place, row)| row.record != outcome.record && !is_older(*place, row));
-        let taken = newest.filter(|(_, row)| row.record != others.record).map(|(place, _)| place);
+        let by_date = newest.map_or(others, of_row);
+        let is_older =
+            |place, row: &Trace| self.cached_by(place, row).is_some_and(|by| Some(by) <= by_date.date);
+        // An undated value beats an absence. It beats a value only if its node kept the range until later.
+        let has_fence = |place: usize| matches!(self.0[place].1, Some(Slot::Fence(1..)));
+        let guessed = rows()
+            .filter(|(place, row)| row.date.is_none() && !row.is_grave && !is_older(*place, row))
+            .filter(|(place, _)| !is_altered[*place] && (has_fence(*place) || !by_date.is_live))
+            .max_by_key(|(place, row)| self.cached_by(*place, row))
+            .filter(|(_, row)| row.record != by_date.record);
+        let outcome = guessed.map_or(by_date, of_row);
+        let is_rival = |place, row: &Trace| {
+            row.record != outcome.record && (row.record == by_date.record || !is_older(place, row))
+        };
+        let rivals = || rows().filter(|(place, row)| is_rival(*place, row));
+        let taken = guessed.or(newest).filter(|(_, row)| row.record != others.record).map(|(place, _)| place);
         let passed_over = Vec::from_iter(rivals().filter(|(_, row)| !row.is_grave).map(|(place, _)| place));
         let is_in_doubt =
             !passed_over.is_empty() || outcome.is_live && (taken.is_some() || rivals().count() > 0);
-        Ruling { taken, passed_over, is_in_doubt }
+        let passes_over_others = others.is_live && newest.is_none() && guessed.is_some();
+        Ruling { taken, passed_over, passes_over_others, is_in_doubt }
     }
 }
 
@@ -76,13 +91,20 @@ fn no_cache_beats_a_later_state_and_no_value_is_served_or_lost_unnamed() {
                 let (record, rows) =
                     ((copy > 0).then_some(copy), caches.map(|it| it.map(row).unwrap_or_default()));
                 let is_live = record.is_some_and(|state| !is_grave(state));
-                let ruling =
-                    survivors.heed_caches(Outcome { date: record.map(Stamp::first), record, is_live }, &rows);
+                let ruling = survivors.heed_caches(
+                    Outcome { date: record.map(Stamp::first), record, is_live },
+                    &rows,
+                    &[false; 2],
+                );
                 let kept = ruling.taken.map_or(record, |place| rows[place].record);
                 let latest = rows.iter().map(|row| row.record).fold(record, Option::max);
                 let value = |state: Option<u64>| state.filter(|state| !is_grave(*state));
                 let case = format!("{graves:03b} {copy} {caches:?} {has_fences}: {ruling:?}");
-                assert!(kept >= record, "{case}");
+                let dated = rows.iter().filter(|row| row.date.is_some()).map(|row| row.record);
+                let is_deleted = value(dated.fold(record, Option::max)).is_none();
+                assert!(kept >= record || !has_fences && is_deleted && ruling.is_in_doubt, "{case}");
+                assert!(!ruling.is_in_doubt || value(kept).is_some(), "{case}");
+                assert!(!has_fences || value(latest).is_none() || kept == latest, "{case}");
                 assert!(ruling.is_in_doubt || value(kept) == value(latest), "{case}");
                 assert!(ruling.is_in_doubt || value(kept).is_none() || kept == record, "{case}");
                 let is_set_aside = ruling.passed_over.iter().any(|place| rows[*place].record == latest);
@@ -93,4 +115,16 @@ fn no_cache_beats_a_later_state_and_no_value_is_served_or_lost_unnamed() {
             }
         }
     }
+}
+
+#[test]
+fn a_value_that_an_undated_row_replaces_is_set_aside_and_an_altered_disk_replaces_none() {
+    let (node, fence) = (crate::types::test_peer(1, "a"), Slot::Fence(5));
+    let others = Outcome { date: Some(Stamp::first(2)), record: Some(1), is_live: true };
+    let row = Trace { record: Some(2), ..Trace::default() };
+    let rule =
+        |is_altered| Survivors(vec![(&*node, Some(&fence))]).heed_caches(others, &[row], &[is_altered]);
+    let doubt = || Ruling { is_in_doubt: true, ..Ruling::default() };
+    assert_eq!(rule(false), Ruling { taken: Some(0), passes_over_others: true, ..doubt() });
+    assert_eq!(rule(true), Ruling { passed_over: vec![0], ..doubt() });
 }
