@@ -12,3 +12,4 @@
 - **`erase` calls such a node away until it is revoked.** The old rule also fits a node that was stopped with a full disk or in mid-leave, which has values and will be back. So the registers don't use it. `known_issue_an_old_leaver_is_away_for_good`.
 - **`erase` skips a node that lost power just after its farewell.** The node says that it has left before it lingers, and its folder is marked afterwards, once the core has stopped. It can't be marked sooner, as a seat that arrives meanwhile calls the leave off.
   A fix needs a last message after the mark, which the runner has no way to send. None was tried. `known_issue_a_leave_that_is_broken_off_passes_for_done`.
+- **A register forgets a node that is off, after 64 later ones have been revoked.** Revoked nodes keep their places, as the core doesn't know who they are. A fix must drop them first, and have `erase` exit 4 once any other has been dropped. None was tried. `known_issue_a_register_drops_an_absent_holder`.

@@ -22,3 +22,5 @@ So only a running `erase` removes such a row, as in 0.5.0. Each run has a new nu
 A node that missed an order keeps its copies of ranges that have moved away for up to two days, unless `erase` is run again.
 
 **Tests.** `an_order_that_was_saved_or_passed_on_removes_no_row`, and `test_neither_a_missed_order_nor_a_conditional_delete_removes_a_set_aside_record`. That replaces a test of the deleted pass, whose claim is now the expected failure `test_a_deleted_value_stays_set_aside`.
+
+The simulator's judge of last copies had been taught to excuse any key that was deleted later, which is a third of all keys in every run. It is as strict as in 0.5.0 again, and so are the three stories that count set-aside rows.

@@ -1,5 +1,5 @@
 //! A recovery may lose what only the missing nodes had. Each key's newest record on a running node must end up
-//! served, or set aside until a client deletes the key.
+//! served, or set aside.
 
 use ringkeep_core::{Id, Row, Span, Table, Version, decode_set_aside};
 
@@ -12,8 +12,6 @@ pub(crate) struct LastCopy {
     version: Version,
     holder: usize,
     disks_replaced: u64,
-    /// That of the client's write which made it.
-    written_by: u64,
 }
 
 fn has(machine: &Machine, table: Table, row: Id, version: Version) -> bool {
@@ -35,9 +33,7 @@ impl Ring {
                     && has(machine, Table::Records, id, version)
                     && !machine.disk.is_fenced(id)
             };
-            let (holder, written_by) =
-                (machines.iter().position(is_holder)?, self.clients.write_of(version)?);
-            Some(LastCopy { id, version, holder, disks_replaced, written_by })
+            Some(LastCopy { id, version, holder: machines.iter().position(is_holder)?, disks_replaced })
         };
         newest.filter_map(copy).collect()
     }
@@ -59,10 +55,9 @@ impl Ring {
 
     pub(crate) fn check_last_copies(&self) -> Checked {
         let machines = &self.world.machines;
-        for &LastCopy { id, version, holder, disks_replaced, written_by } in &self.passed_over {
-            let is_excused = disks_replaced != self.world.disks_replaced
-                || machines[holder].fate != Fate::Present
-                || self.clients.may_be_deleted_after(id, written_by);
+        for &LastCopy { id, version, holder, disks_replaced } in &self.passed_over {
+            let is_excused =
+                disks_replaced != self.world.disks_replaced || machines[holder].fate != Fate::Present;
             demand!(
                 is_excused
                     || machines.iter().any(|it| has(it, Table::SetAside, Id(id.0 ^ version.bits()), version)),

@@ -232,3 +232,20 @@ fn known_issue_a_leave_that_is_broken_off_passes_for_done() {
     ring.run_for(5 * SECOND).unwrap();
     assert_eq!(named_as_away(&mut ring), [3], "a node that can start again is not called away");
 }
+
+#[test]
+#[should_panic(expected = "is forgotten")]
+fn known_issue_a_register_drops_an_absent_holder() {
+    let story = || -> Checked<Ring> {
+        let mut ring = ring_of(4)?;
+        ring.world.crash(3);
+        for visitor in 4..74 {
+            ring.join();
+            ring.run_for(15 * SECOND)?;
+            ring.world.crash(visitor);
+            ring.run_for(10 * SECOND)?;
+        }
+        Ok(ring)
+    };
+    assert!(named_as_away(&mut story().unwrap()).contains(&3), "the first to go is forgotten");
+}

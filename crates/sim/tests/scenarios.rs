@@ -177,11 +177,11 @@ fn members_that_return_after_a_recovery_set_their_records_aside() -> Checked {
     ring.stop_faults();
     ring.settle()?;
     assert_eq!(ring.version(1, &key)?, older);
-    ring.finish_quietly()?;
+    ring.finish()?;
     for m in [1, 2] {
         assert_eq!(ring.world.machines[m].disk.ids(Table::SetAside).len(), 1);
     }
-    ring.finish()
+    Ok(())
 }
 
 #[test]

@@ -136,20 +136,6 @@ impl Clients {
         })
     }
 
-    pub fn write_of(&self, version: Version) -> Option<u64> {
-        self.values.get(&version).copied()
-    }
-
-    /// Whether a delete of that key was called after that request, and not refused.
-    pub fn may_be_deleted_after(&self, id: Id, tag: u64) -> bool {
-        let deletes = |it: &ringkeep_core::Write| {
-            it.change == ringkeep_core::Change::Delete && Id::of_key(&it.key) == id
-        };
-        self.calls[tag as usize..]
-            .iter()
-            .any(|call| !call.refused && call.request.writes().iter().any(deletes))
-    }
-
     pub fn key_count(&self) -> usize {
         self.keys.len()
     }

@@ -257,10 +257,10 @@ fn a_node_with_no_room_keeps_its_records_in_place_until_it_can_set_them_aside() 
     assert_eq!([count(&ring, 1, Table::Records), count(&ring, 1, Table::SetAside)], [keys.len(), 0]);
     let awaits_room = |ring: &mut Ring, m: usize| ring.world.machines[m].status().unwrap().awaits_room();
     assert!(awaits_room(&mut ring, 1) && !awaits_room(&mut ring, 2));
-    ring.finish_quietly()?;
+    ring.finish()?;
     assert!(!awaits_room(&mut ring, 1));
     assert_eq!(count(&ring, 1, Table::SetAside), keys.len());
-    ring.finish()
+    Ok(())
 }
 
 /// Where damage has left no trace of either, the two look the same.

@@ -27,9 +27,9 @@ fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Ch
         ring.run_for(100)?;
     }
     assert!(set_aside(&ring, 1) < lost.keys);
-    ring.finish_quietly()?;
+    ring.finish()?;
     assert_eq!(set_aside(&ring, 1), lost.keys);
-    ring.finish()
+    Ok(())
 }
 
 #[test]
