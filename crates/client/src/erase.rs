@@ -176,7 +176,7 @@ fn describe_ring(erased: &Erased, keys: usize) -> Vec<String> {
     lines.extend(present.iter().map(rewritten));
     if absent > 0 {
         lines.push(format!(
-            "Away, and may have a copy: {}. Each cleans itself when it is back. Revoke any that is gone for good.",
+            "Away, and may have a copy: {}. Revoke any that is gone for good.",
             count(absent, "node")
         ));
     }
