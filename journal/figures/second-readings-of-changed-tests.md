@@ -1,15 +1,13 @@
 # Second readings of the tests that changed for 0.5.1
 
 Each change to a test, a judge or a fault scenario of 0.5.0 (57367827) was read by a model that had not written it, which asked whether it is as strict as before.
-Four of [the independent tests](independent-tests-of-the-first-mends.md) read those in their parts, and a last reading took the rest, up to d11eb3df.
+Four of [the independent tests](independent-tests-of-the-first-mends.md) read those in their parts, and a last reading took the rest, up to 0c518c1c, with the change to restarts.rs that followed.
 **All verdicts are by reading.** Only the upgrade scenarios were run, and no test was run with its fix removed.
 
 ## Still weaker
 
 | test | read by | how it is weaker | what was done |
 | --- | --- | --- | --- |
-| The simulator's judge of last copies, in last_copies.rs | An independent test of erasures | It excuses a destroyed copy if any delete of its key was called later, even one whose condition failed or that came before the recovery. It runs after the reading back, which deletes every third key. So a third of all keys go unjudged. | Nothing. The excuse is needless since fde7d92f, as a delete no longer removes a set-aside row. |
-| The three stories that count set-aside rows, in scenarios.rs and long_shots | The same | The counts are the same, but are taken after about 15 s, and no longer at the end. | Nothing. Likewise. |
 | `no_recovery_finds_a_cache`, now `no_recovery_serves_a_cached_key_unasked` | An independent test of recovery and the switch | Its aim changed, as [a recovery now reads caches](../decisions/a-recovery-reads-caches.md). It passes if a cache leaks into a salvage or a seat, as long as the key is then in doubt. It does not assert that the first order is refused, or that live keys are set aside. | Nothing |
 | The stories of old disks that use `range_handed_on_after` | An independent test of erasures | The assertion is the same, but the old disks now start a second later, after [2 seeds of 120 failed](../decisions/erase-knows-who-is-away.md). That is fair if the put was whole in those, which the reader could not run. No assertion covers a pulse that gives an old disk away there. | Nothing |
 | The model's `heard-fork-withdrawn-seal-and-rival`, now four `rival-of-a-fork-*` | The last reading | Together they leave out a disk that is restored with a restart, and a snapshot of a node that orders nothing. [Neither the whole nor a part has ever ended](a-fork-a-withdrawn-seal-and-a-rival.md), so no proof is lost. Other scenarios have the events that they had. | Nothing |
@@ -47,12 +45,15 @@ Each ran once in its short form, on a build of f3c701ca, four at a time on four 
 
 In that failure, 99 of 12,787 requests were refused with "too many requests are in flight", beginning a second after a node was killed and upgraded. No answer was wrong.
 That node took 3.8 s to rejoin, where the others took 0.6 to 1.4 s, and the load was near its peak. Lack of processor time is the likely cause, but it was not traced, and the run was not repeated.
+`internet-upgrade` and `internet-upgrade-switch` share these scripts, and have no result: the first run was stopped after some minutes, for want of cores.
 
 ## Weaker, and mended
 
 | test | read by | verdict | what was done |
 | --- | --- | --- | --- |
 | test_releases.py, `…one_release_a_night` | An independent test of files | The install after a purge had become one after a removal, so nothing covered a first install. | It has both since 3dfd27a2. |
+| The simulator's judge of last copies | An independent test of erasures | It excused a destroyed copy after any later delete of its key. The reading back deletes every third key, so a third went unjudged. | A delete no longer removes a set-aside row, and since 787cab89 the judge is 0.5.0's. |
+| The three stories that count set-aside rows | The same | They counted after about 15 s, and no longer at the end. | Put back by the same commit |
 
 ## As strict, or stricter
 
@@ -80,5 +81,6 @@ Nothing needed doing.
 | | The test that a delete removes a set-aside record, in test_erasing.py | It was new in 0.5.1, and went with its mechanism, which [destroyed last copies](../bugs/orders-and-graves-removed-last-copies.md). It is now the expected failure `a_deleted_value_stays_set_aside`. |
 | | The simulator's check of answers | It also accepts an erasure's answer to an erasure, a request that it never made before. |
 | | `a_receipt_has…`, `bad_input_is_refused…`, the late model's list of clauses, the unit test in import/extent.rs, CI's upgrades | Stricter: each only gains cases. |
+| | `Exile::recover`, in long_shots/tidings.rs | The same wait and assertions, in two functions |
 | | The stand-in's `/readyz`, relay.py, `at_writes`, guards/mod.rs, the unit tests in fence.rs, cases.rs and revert.rs, `Turn` in three models and in rules/apply | The same. They follow new fields and signatures. |
 | | Tests that are new in 0.5.1 and changed since: joined parts, `elect_beside`, frozen spares, a time in doubt | The first three gain cases. The last edits lines with their sums taken off. |
