@@ -186,7 +186,8 @@ fn a_new_node_looks_its_candidate_ids_up_even_before_the_ring_has_three_hosts() 
     let _founder = place.node(0);
     let _second = place.spawn(&format!("{} --log debug", place.node_line(1, 1)), "node1");
     place.until("it has joined", || place.status(1).is_some_and(|status| !status.successors.is_empty()));
-    assert!(place.read("node1.log").contains("looked up 32 of 32"));
+    // So small a ring is asked for three.
+    assert!(place.read("node1.log").contains("looked up 3 of 32"));
 }
 
 #[test]
