@@ -19,6 +19,7 @@ const AWAITING_0_5_0: &[&str] = &[
 const AWAITING_0_5_1: &[&str] = &[
     "a node that has missed an `erase` wipes its old values when it is back",
     "no node begins a recovery, or ends a range on word of one, without the authority's signature",
+    "a burst of joins leaves the first nodes only a few ranges to hand over",
 ];
 
 impl Report {

@@ -49,10 +49,25 @@ fn a_restarted_node_asks_ever_more_rarely_whether_it_has_a_seat() -> Checked {
     ring.finish()
 }
 
+const JOINS: usize = 150;
+
 #[test]
 fn ranges_that_wait_to_be_handed_over_stay_few_and_are_found() -> Checked {
-    const JOINS: usize = 150;
-    let mut ring = Ring::formed(0, Settings { table_capacity: 1000, ..Settings::default() }, 0..3)?;
+    let waiting = ranges_waiting_in_a_burst(Settings::default())?;
+    assert!(waiting < JOINS / 3, "{waiting} ranges wait");
+    Ok(())
+}
+
+/// Earlier releases look for a key only near its successor.
+#[test]
+fn until_the_switch_a_range_is_split_for_each_newcomer() -> Checked {
+    let waiting = ranges_waiting_in_a_burst(Settings { switch_0_5_1_from: None, ..Settings::default() })?;
+    assert!(waiting > JOINS / 2, "{waiting} ranges wait");
+    Ok(())
+}
+
+fn ranges_waiting_in_a_burst(settings: Settings) -> Checked<usize> {
+    let mut ring = Ring::formed(0, Settings { table_capacity: 1000, ..settings }, 0..3)?;
     ring.fill(30)?;
     let hold_copies_back = |ring: &mut Ring| ring.world.snare(3..3 + JOINS, is!(Transfer(Fill(_))));
     hold_copies_back(&mut ring);
@@ -75,8 +90,8 @@ fn ranges_that_wait_to_be_handed_over_stay_few_and_are_found() -> Checked {
         other => panic!("{other:?}"),
     };
     let waiting = BTreeSet::from_iter(ring.world.lift_snares().iter().map(|it| span_of(it.message())));
-    assert!(waiting.len() < JOINS / 3, "{} ranges wait", waiting.len());
-    ring.finish()
+    ring.finish()?;
+    Ok(waiting.len())
 }
 
 #[test]

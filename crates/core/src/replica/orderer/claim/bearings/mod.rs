@@ -116,7 +116,9 @@ impl Claim {
             part
         };
         let parts = || self.span.without(inner).chain([inner]).map(part).collect();
-        let is_due = inner != self.span && (!self.is_far() || can_go_no_further);
+        // Entry nodes of earlier releases know no pivots, and would not find a span that waits.
+        let may_wait = self.is_far() && !can_go_no_further && env.cx.config.requires_0_5_1;
+        let is_due = inner != self.span && !may_wait;
         (is_due && env.archive.lineage().is_some()).then(parts)
     }
 
