@@ -205,7 +205,8 @@ fn read_cache(disk: &mut Disk, span: Span) -> Option<(BTreeMap<Id, CachedRow>, b
 /// Reads what an errand will need.
 pub(crate) fn warm_up(disk: &mut Disk, span: Span, errand: &Errand) -> Option<()> {
     let reads = matches!(errand, Errand::List | Errand::Lend(_));
-    if reads { read(disk, span).zip(read_cache(disk, span)).map(drop) } else { Some(()) }
+    // A second read would forget which fetch the first waits for.
+    if reads { read(disk, span).and_then(|_| read_cache(disk, span)).map(drop) } else { Some(()) }
 }
 
 fn list(env: &mut Env, span: Span) -> Option<Done> {
