@@ -45,6 +45,6 @@ It was left out, as it adds a burst to a busy orderer's line. The wait for sweep
 
 The pause was then widened to moves for joins and leaves. A seed of a storm had a write refused by seven seals in 7 s, which is the same fault.
 
-**Test.** `no_write_meets_stop_after_stop_while_nodes_restart_in_turn`. A seed misses if any write takes 1.5 s. 10 of 128 do, where 37 of 64 did in the trials' story.
+**Test.** `no_write_meets_stop_after_stop_while_nodes_restart_in_turn`. A seed misses if any write takes 1.5 s. 10 of 128 did before the pause was widened, where 37 of 64 did in the trials' story.
 
 **Cost.** Under writes, each step of a move, and a restarted member's new seat, can come up to 1 s later.

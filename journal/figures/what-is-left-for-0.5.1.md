@@ -1,0 +1,51 @@
+# What is left for 0.5.1
+
+[The known issues](../../docs/known-issues.md) list the open bugs that have a test. This is the work that is left besides, the worst first. [Independent tests](independent-tests-of-the-first-mends.md) left leads too.
+
+## Losses and wrong answers with a fix left to try
+
+| what | where it stands |
+| --- | --- |
+| Old members serve behind a cut | The limit was refuted. [A lease](../decisions/a-lease-would-stop-old-members.md) is described, and not modelled. |
+| `erase` exits 0 after a broken-off leave, or after 64 neighbours have gone | No fix was tried. |
+| `recover` through a cut-off third; a gateway that goes unnamed behind a cut | No fix was tried. |
+| Late writes: slow clocks, two equal pauses, a move onto paused nodes | [The options](../decisions/late-writes-that-are-left.md) were reasoned about, and one was run. |
+| A write that is made up on a stopped disk | Still listed as a limit, though a second reader refuted it. [A fix](../decisions/an-orderer-knows-its-own-writes.md) is sketched. |
+| An orderer that is put back between a seal's quorum and its withdrawal | The model's scenario was split twice. No part ended, and none found a fault. |
+| A changed program names a roster for any span; a called-off order is replayed | [The list](../decisions/what-one-node-can-change.md) has these, and the other entries that have no guard. Messages to entry nodes, the clock and the overlay are not yet classed. |
+
+The promises gained two lines that a second reader called new limits: a cache stays while its range has no quorum, and a set-aside record stays until it is removed. Both keep last copies, against promise 3's two days.
+
+## Changes that no independent test has tried
+
+- The orderer's keyed sum on its own writes, the check of a record's sum at the ports, and the leave that waits for a silent member
+- Long gets on slow lines, and the refusal `slow_line`
+- The checksums of an archive's lines
+- The mends for what the independent tests found: erasure orders, unchecked mandates, nodes that are off a roll, caches in a second recovery, and spans before the switch
+- The time that is pushed only to gateways, and far ranges that move in turn
+
+Several new tests were never seen to fail without their fixes, among them the transport's two of nodes that are off a roll, and the later ones of erasing and of the commands.
+
+## Not run
+
+- A burst of 20,000 joins, or of 2,000 into a loaded ring. The largest were 150 on real processes, and 3,000 in the simulator.
+- Any timing of this code against 0.5.0. A record is 5 bytes longer on the wire, a postmark to a fellow 5 to 7, and a read is hashed once more.
+- A campaign of fresh seeds, the fault suite at full size, and most of the older cases.
+
+With 200,000 records, 200 joins were still moving ranges after 110 s, where 0.5.0 rested after 79 s. That is one run of each, on builds and cores that differed.
+
+## Scenarios that fail by chance
+
+On a machine with a load of 150 to 270, 11 and 6 of about 80 short scenarios failed, with no wrong answer. Three of the six were refusals within the same four seconds. None was traced further.
+`internet-orderers-replaced` failed in both, and then passed 6 runs of 6 on cores of its own, as it did for 0.5.0. Its time to heal was 8 to 16 s for either.
+
+## Leads in the packages
+
+These were only read, and are neither shown nor ruled out.
+
+- `--promote` counts nodes that were upgraded by hand, which can hide a package that crashes.
+- A refused node or a copied folder is restarted every 10 s for ever. An upgrade or a reboot ends a `leave` unseen.
+- The index has no `Valid-Until`, and no page says how to replace a stolen signing key.
+- systemd may start the upgrade timer's first wait again at each reload, so a machine that is behind could take several releases in a day.
+- `erase --archive` locks through a read-only descriptor, which NFS refuses. A scrub may read from memory on a kernel with pages of 16 KiB.
+- `--map-port` tries no NAT-PMP if a router drops PCP silently.
