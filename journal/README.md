@@ -9,7 +9,10 @@ A superseded entry says so under its title, as `> Superseded by [title](path).`
 
 Each design: its problem, the options that were tried, and why one was chosen.
 
-- 2027-01-10 [`require-version 0.5.0` is a barrier](decisions/the-switch-is-a-barrier.md)
+- 2027-01-10 [`require-version 0.5.0` is a barrier](decisions/the-switch-is-a-barrier.md) ([superseded in part](decisions/a-switch-stops-the-nodes-that-it-shuts-out.md))
+- 2027-01-10 [`erase` knows who is away](decisions/erase-knows-who-is-away.md)
+- 2027-01-10 [Word of a recovery has a mandate](decisions/word-of-a-recovery-has-a-mandate.md)
+- 2027-01-10 [What one node can change](decisions/what-one-node-can-change.md)
 - 2027-01-10 [What one liar, or one edited disk, is left with](decisions/what-one-liar-is-left-with.md)
 - 2027-01-10 [What 20,000 processes asked for](decisions/what-20000-processes-asked-for.md)
 - 2027-01-10 [The way of a request](decisions/the-way-of-a-request.md)
@@ -18,32 +21,43 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
 - 2027-01-10 [Silence clears no node that has lost time](decisions/silence-clears-no-lost-time.md)
 - 2027-01-10 [Scans take turns](decisions/scans-take-turns.md)
+- 2027-01-10 [Replaced values go beside the changes](decisions/replaced-values-go-beside-the-changes.md)
 - 2027-01-10 [Reads wait for a full line, and reports don't](decisions/reads-wait-for-a-full-line.md)
 - 2027-01-10 [One member's answer proves nothing](decisions/one-members-answer-proves-nothing.md)
 - 2027-01-10 [One disk's word is not enough](decisions/one-disks-word-is-not-enough.md)
 - 2027-01-10 [Old values are wiped in place, unless a merge writes less](decisions/wiping-in-place.md)
 - 2027-01-10 [No relay to a node that answers](decisions/no-relay-to-a-node-that-answers.md)
+- 2027-01-10 [Missed orders are passed on](decisions/missed-orders-are-passed-on.md) ([superseded in part](bugs/orders-and-graves-removed-last-copies.md))
 - 2027-01-10 [Gets that allow an age](decisions/gets-that-allow-an-age.md)
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
-- 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md)
+- 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md) ([superseded](decisions/word-of-a-recovery-has-a-mandate.md))
+- 2027-01-10 [CI upgrades from two releases](decisions/ci-upgrades-from-two-releases.md)
 - 2027-01-10 [CI runs its tests side by side](decisions/ci-side-by-side.md)
 - 2027-01-10 [Bundles add no rule](decisions/bundles.md)
+- 2027-01-10 [An orderer knows its own writes](decisions/an-orderer-knows-its-own-writes.md)
 - 2027-01-10 [An import sorts piles of its input](decisions/an-import-sorts-piles.md)
-- 2027-01-10 [An erasure asks every node, and removes only what counts for nothing](decisions/an-erasure-asks-every-node.md)
+- 2027-01-10 [An erasure asks every node, and removes only what counts for nothing](decisions/an-erasure-asks-every-node.md) ([superseded in part](decisions/erase-knows-who-is-away.md))
 - 2027-01-10 [An earlier damaged store goes once the ring has its records](decisions/an-earlier-damaged-store-goes-on-proof.md)
+- 2027-01-10 [An archive's lines carry their own sums](decisions/archive-lines-carry-their-sums.md)
 - 2027-01-10 [A write loses the time for which its node was unchecked](decisions/a-write-loses-its-unchecked-time.md)
 - 2027-01-10 [A write is refused if most of its members were strangers](decisions/strangers-are-refused.md)
+- 2027-01-10 [A switch stops the nodes that it shuts out](decisions/a-switch-stops-the-nodes-that-it-shuts-out.md)
+- 2027-01-10 [A span moves before it is split](decisions/a-span-moves-before-it-is-split.md)
 - 2027-01-10 [A run is first compared by hash](decisions/a-run-is-first-compared-by-hash.md)
 - 2027-01-10 [A roster needs a second word](decisions/a-roster-needs-a-second-word.md)
 - 2027-01-10 [A ring declares that it has grown](decisions/a-ring-declares-that-it-has-grown.md)
 - 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
 - 2027-01-10 [A restarted orderer goes last](decisions/a-restarted-orderer-goes-last.md)
+- 2027-01-10 [A recovery reads caches](decisions/a-recovery-reads-caches.md)
 - 2027-01-10 [A recovery doubts a discredited disk](decisions/a-recovery-doubts-a-discredited-disk.md)
 - 2027-01-10 [A manual for a newcomer](decisions/a-manual-for-a-newcomer.md)
+- 2027-01-10 [A lease would stop old members](decisions/a-lease-would-stop-old-members.md)
+- 2027-01-10 [A get watches its record arrive](decisions/a-get-watches-its-record-arrive.md)
 - 2027-01-10 [A flood is no slow line](decisions/a-flood-is-no-slow-line.md)
 - 2027-01-10 [A bare quorum is mended at once](decisions/a-bare-quorum-is-mended-at-once.md)
 - 2027-01-10 [A backup through an outage](decisions/a-backup-through-an-outage.md)
 - 2027-01-09 [Which rows a stray line break costs](decisions/which-rows-a-stray-line-break-costs.md)
+- 2027-01-09 [The late writes that are left](decisions/late-writes-that-are-left.md)
 - 2027-01-09 [The Python client](decisions/the-python-client.md)
 - 2027-01-09 [Releases in stages](decisions/releases-in-stages.md)
 - 2027-01-09 [Private addresses part no hosts](decisions/private-addresses-part-no-hosts.md)
@@ -53,7 +67,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-09 [An export has a mark at each end](decisions/an-export-has-a-mark-at-each-end.md)
 - 2027-01-08 [`follow --once` ends at a mark](decisions/once-ends-at-a-mark.md)
 - 2027-01-08 [Which old disks no rule can tell](decisions/old-disks-that-no-rule-can-tell.md)
-- 2027-01-08 [What a recovery can't know](decisions/what-a-recovery-cannot-know.md)
+- 2027-01-08 [What a recovery can't know](decisions/what-a-recovery-cannot-know.md) ([superseded](decisions/a-lease-would-stop-old-members.md))
 - 2027-01-08 [Turning trails on](decisions/turning-trails-on.md) ([superseded in part](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-08 [Tokens that are confined to prefixes](decisions/confined-tokens.md)
 - 2027-01-08 [Three limits that stand](decisions/three-limits-that-stand.md)
@@ -151,17 +165,21 @@ Measurements and campaigns of tests, as they stood on their day.
 
 - 2027-01-10 [Where the time goes at full size](figures/where-the-time-goes.md)
 - 2027-01-10 [What stops a small ring, and a gateway](figures/what-stops-a-small-ring.md)
+- 2027-01-10 [What is left for 0.5.1](figures/what-is-left-for-0.5.1.md)
 - 2027-01-10 [What 0.5.0 has left open](figures/what-0.5.0-has-left-open.md)
 - 2027-01-10 [The independent cases, and upgrades to 0.5.0](figures/cases-and-upgrades-of-0.5.0.md)
 - 2027-01-10 [The figures of 0.5.0](figures/figures-of-0.5.0.md)
 - 2027-01-10 [Seeds that fail in 0.5.0](figures/seeds-that-fail-in-0.5.0.md)
+- 2027-01-10 [Second readings of the tests that changed for 0.5.1](figures/second-readings-of-changed-tests.md)
 - 2027-01-10 [Scenarios that fail CI by chance](figures/scenarios-that-fail-ci-by-chance.md)
 - 2027-01-10 [Requests beside faults in 0.5.0](figures/steady-in-0.5.0.md)
+- 2027-01-10 [Independent tests of 0.5.0 and of the first mends for 0.5.1](figures/independent-tests-of-the-first-mends.md)
 - 2027-01-10 [An independent test of edited rosters, and of the limits](figures/an-independent-test-of-edited-rosters.md)
 - 2027-01-10 [An independent test of 0.5.0](figures/an-independent-test-of-0.5.0.md)
 - 2027-01-10 [An independent test of 0.5.0's first fixes](figures/an-independent-test-of-0.5.0s-first-fixes.md)
 - 2027-01-10 [A second reading of 0.5.0's changed tests](figures/a-second-reading-of-0.5.0s-changed-tests.md)
-- 2027-01-10 [A fork's report in the model](figures/a-forks-report-in-the-model.md)
+- 2027-01-10 [A fork, a withdrawn seal and a rival: still unchecked](figures/a-fork-a-withdrawn-seal-and-a-rival.md)
+- 2027-01-10 [A fork's report in the model](figures/a-forks-report-in-the-model.md) ([superseded](bugs/a-forks-report-lost-the-write.md))
 - 2027-01-10 [A flash crowd collapsed in CI](figures/a-flash-crowd-collapsed-in-ci.md) ([superseded](decisions/reads-wait-for-a-full-line.md))
 - 2027-01-09 [What the fixes of 0.4.1 cost](figures/what-the-fixes-of-0.4.1-cost.md)
 - 2027-01-09 [What seeds never drew](figures/what-seeds-never-drew.md)
@@ -210,31 +228,98 @@ Measurements and campaigns of tests, as they stood on their day.
 
 Each fault: how it showed, its cause, and what was done about it.
 
+- 2027-01-10 [`verify` passed unnamed parts of two backups](bugs/verify-passed-two-backups.md)
+- 2027-01-10 [`revert` covered only its archive's prefix, and did not say so](bugs/revert-hid-its-prefix.md)
+- 2027-01-10 [`revert` counted an age by the operator's clock](bugs/revert-went-by-the-operators-clock.md)
+- 2027-01-10 [`revert` could not put back an edit that was replaced at once](bugs/revert-lost-a-quickly-replaced-value.md)
+- 2027-01-10 [`erase` spent the reserve](bugs/erase-spent-the-reserve.md)
+- 2027-01-10 [`erase` guessed who may have a value](bugs/erase-guessed-who-may-have-a-value.md)
+- 2027-01-10 [`delete_many` deleted the key of a `Put`](bugs/delete-many-deleted-a-put.md)
+- 2027-01-10 [`delete --from` used a cut export that had no marks](bugs/a-cut-list-with-no-marks-deleted-keys.md)
+- 2027-01-10 [`delete --from` took a cut export for whole](bugs/delete-took-a-cut-export.md)
+- 2027-01-10 [`check` blamed the disk for any closed node](bugs/check-blamed-the-disk-for-any-closed-node.md)
+- 2027-01-10 [`--doubtful keep` did not serve the keys that it had named](bugs/keep-served-no-undated-cache.md)
 - 2027-01-10 [Valid files were doubted, and odd keys were not](bugs/valid-files-were-doubted-and-odd-keys-were-not.md)
+- 2027-01-10 [Two erasures at once emptied a file of the archive](bugs/two-erasures-emptied-an-archive.md)
 - 2027-01-10 [Three suspected late writes, of which two were real](bugs/three-suspected-late-writes.md)
-- 2027-01-10 [Seven founders drowned in their own misgivings](bugs/seven-founders-drowned.md)
+- 2027-01-10 [Three gaps in erasing an archive](bugs/three-gaps-in-erasing-an-archive.md)
+- 2027-01-10 [The switch dropped a gateway unwarned](bugs/the-switch-dropped-a-gateway-unwarned.md)
+- 2027-01-10 [The status page kept old findings, and hid dead members](bugs/the-page-kept-old-findings.md)
+- 2027-01-10 [The ring forgot a pause that most members had run through](bugs/the-ring-forgot-a-pause.md)
+- 2027-01-10 [The apt source blocked every package from its host](bugs/the-apt-source-blocked-its-hosts-packages.md)
+- 2027-01-10 [The Python client timed out on a sound node's page](bugs/python-timed-out-a-sound-page.md)
+- 2027-01-10 [The Python client gave up on a batch that was being worked through](bugs/python-gave-up-on-a-working-batch.md)
+- 2027-01-10 [Seven founders drowned in their own misgivings](bugs/seven-founders-drowned.md) ([superseded in part](bugs/a-burst-of-joins-flooded-the-founders.md))
+- 2027-01-10 [Set-aside records outlived their deletion](bugs/set-aside-records-outlived-their-deletion.md) ([superseded](bugs/orders-and-graves-removed-last-copies.md))
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
+- 2027-01-10 [Python's calls returned to a frozen node](bugs/python-calls-returned-to-a-frozen-node.md)
+- 2027-01-10 [Orders and graves removed last copies](bugs/orders-and-graves-removed-last-copies.md)
+- 2027-01-10 [One row stopped the ring](bugs/one-row-stopped-the-ring.md)
+- 2027-01-10 [One row blanked all its node's fellows](bugs/one-row-blanked-its-fellows.md)
+- 2027-01-10 [One part replaced another's backup](bugs/one-part-replaced-another.md)
+- 2027-01-10 [One member's numbers became its range's](bugs/one-members-numbers-became-its-ranges.md)
+- 2027-01-10 [One get had its long value sent up to six times](bugs/a-long-get-was-sent-six-times.md)
+- 2027-01-10 [One empty set had its whole batch refused](bugs/an-empty-set-refused-its-batch.md)
+- 2027-01-10 [Older nodes that a roll left out served old records](bugs/off-roll-nodes-served-old-records.md)
+- 2027-01-10 [Nodes that were shut out served old records](bugs/shut-out-nodes-served-old-records.md)
+- 2027-01-10 [Nodes of 0.5.0 missed a span that waited to be split](bugs/old-nodes-missed-a-span-that-waited.md)
 - 2027-01-10 [Newcomers asked newcomers for notes](bugs/newcomers-asked-newcomers-for-notes.md)
+- 2027-01-10 [Many connections' questions about one set took no turns](bugs/questions-about-a-set-took-no-turns.md)
+- 2027-01-10 [Links were taken for the files that they lead to](bugs/links-were-taken-for-their-files.md)
 - 2027-01-10 [Known issues that had no test](bugs/known-issues-that-had-no-test.md)
 - 2027-01-10 [Hashing a range held requests up](bugs/hashing-a-range-held-requests-up.md)
+- 2027-01-10 [Growth was declared too soon](bugs/growth-was-declared-too-soon.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
 - 2027-01-10 [Five tests with real processes that failed by chance](bugs/five-tests-that-failed-by-chance.md)
+- 2027-01-10 [Erasures beside leaves and reverts](bugs/erasures-beside-leaves-and-reverts.md)
 - 2027-01-10 [Edited notes outlived their row](bugs/edited-notes-outlived-their-row.md)
 - 2027-01-10 [Bulk work stuck in a large ring](bugs/bulk-work-stuck-in-a-large-ring.md)
+- 2027-01-10 [Behind a balancer of many nodes, Python's writes failed](bugs/a-balancer-of-many-failed-python-writes.md)
 - 2027-01-10 [Bad memory discredited a sound disk](bugs/bad-memory-discredited-a-sound-disk.md)
+- 2027-01-10 [Any peer could order a recovery](bugs/any-peer-could-order-a-recovery.md)
+- 2027-01-10 [An overtaken get stopped its connection](bugs/an-overtaken-get-stopped-its-connection.md)
+- 2027-01-10 [An import kept feeding a node that was cut off](bugs/an-import-fed-a-cut-off-node.md)
+- 2027-01-10 [An export with no manifest lost its middle unnoticed](bugs/an-export-lost-its-middle.md)
 - 2027-01-10 [An export that differed among puppets](bugs/an-export-that-differed-among-puppets.md)
+- 2027-01-10 [An erased value was still on its way](bugs/an-erased-value-was-still-on-its-way.md)
 - 2027-01-10 [An empty repair waited for the upload cap](bugs/an-empty-repair-waited-for-the-cap.md)
+- 2027-01-10 [An answer waited unchecked](bugs/an-answer-waited-unchecked.md)
+- 2027-01-10 [After a power cut, members passed for gateways](bugs/members-passed-for-gateways.md)
+- 2027-01-10 [After a power cut, a clock that had stood still dated every write](bugs/a-stopped-clock-dated-writes.md)
+- 2027-01-10 [A write met stop after stop while nodes restarted in turn](bugs/a-write-met-stop-after-stop.md)
+- 2027-01-10 [A woken node gave a get more age than it allowed](bugs/a-woken-node-gave-too-old.md)
+- 2027-01-10 [A withdrawn token spoke for both copies of a write](bugs/a-withdrawn-token-spoke-for-both-copies.md)
+- 2027-01-10 [A withdrawn release was still installed](bugs/a-withdrawn-release-was-installed.md)
+- 2027-01-10 [A value that no line could carry was told to try again](bugs/a-slow-line-was-told-to-try-again.md)
+- 2027-01-10 [A slow upload by the Python client never ended](bugs/a-slow-python-upload-never-ended.md)
 - 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
+- 2027-01-10 [A second recovery had the last copies deleted](bugs/a-second-recovery-hid-the-first.md)
+- 2027-01-10 [A second `revert` kept the spam that the first had put back](bugs/a-second-revert-kept-spam.md)
 - 2027-01-10 [A seal outran a doubt](bugs/a-seal-outran-a-doubt.md)
+- 2027-01-10 [A rewritten input, a cut archive file, and a clock that was set ahead](bugs/three-leads-in-files-and-clocks.md)
+- 2027-01-10 [A resumed import undid an edit with a key's later line](bugs/a-later-line-undid-an-edit.md)
+- 2027-01-10 [A restarted member's report lost the write that it had](bugs/a-forks-report-lost-the-write.md)
 - 2027-01-10 [A repeated delete had another version](bugs/a-repeated-delete-had-another-version.md)
+- 2027-01-10 [A recovery's listing spun for ever on a cold disk](bugs/a-cold-listing-spun.md)
+- 2027-01-10 [A recovery started a range empty beside its cached records](bugs/a-recovery-ignored-caches.md)
+- 2027-01-10 [A range that the ring had outgrown looked served](bugs/an-outgrown-range-looked-served.md)
 - 2027-01-10 [A raised round undid a put](bugs/a-raised-round-undid-a-put.md)
+- 2027-01-10 [A proxy added an age past the checksum](bugs/a-proxy-added-an-age.md)
+- 2027-01-10 [A node behind a cut could recover the whole ring](bugs/a-sliver-could-recover-the-ring.md)
 - 2027-01-10 [A newcomer was ready too soon, and a first setting landed ahead](bugs/a-newcomer-was-ready-too-soon.md)
-- 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md)
+- 2027-01-10 [A new key hid a recovery from its old members](bugs/a-new-key-hid-a-recovery.md)
+- 2027-01-10 [A long timeout stopped the Python client's writes](bugs/a-long-timeout-stopped-python-writes.md)
+- 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md) ([superseded](bugs/a-slow-line-was-told-to-try-again.md))
 - 2027-01-10 [A liar had a write applied twice, and another lost](bugs/a-liar-had-a-write-applied-twice.md)
+- 2027-01-10 [A leaver dropped its copy beside a silent newcomer](bugs/a-leaver-went-beside-a-silent-newcomer.md)
 - 2027-01-10 [A later timeline passed for lost time](bugs/a-later-timeline-passed-for-lost-time.md)
+- 2027-01-10 [A flipped bit in an archive passed for the value, and a blank line shut the archive](bugs/a-flipped-bit-in-an-archive.md)
+- 2027-01-10 [A failed spill shifted a pile's places](bugs/a-failed-spill-shifted-a-pile.md)
 - 2027-01-10 [A cursor with no era missed a restore](bugs/a-cursor-with-no-era-missed-a-restore.md)
+- 2027-01-10 [A burst of joins flooded the founders](bugs/a-burst-of-joins-flooded-the-founders.md)
 - 2027-01-10 [A broken retry spoke for the first try](bugs/a-broken-retry-spoke-for-the-first-try.md)
 - 2027-01-10 [A break voided fresh writes](bugs/a-break-voided-fresh-writes.md)
+- 2027-01-10 [A batch's write that was in doubt was called refused](bugs/a-batch-in-doubt-was-called-refused.md)
 - 2027-01-09 [`set-aside` printed one key's oldest value last](bugs/set-aside-put-an-old-value-last.md)
 - 2027-01-09 [`revert` undid edits that found their work done](bugs/revert-undid-edits-that-found-their-work-done.md)
 - 2027-01-09 [`revert` undid another writer's delete](bugs/revert-took-a-second-deletion-for-the-first.md)
@@ -407,7 +492,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-09 [A remembered quiet hid a revert](bugs/a-remembered-quiet-hid-a-revert.md)
 - 2027-01-09 [A relay served a node that was shut out](bugs/a-relay-served-a-node-that-was-shut-out.md)
 - 2027-01-09 [A recovery went on without an emptied member](bugs/a-recovery-went-on-without-an-emptied-member.md)
-- 2027-01-09 [A recovery went on after its listed copies had expired](bugs/a-listed-copy-expired.md)
+- 2027-01-09 [A recovery went on after its listed copies had expired](bugs/a-listed-copy-expired.md) ([superseded in part](bugs/a-recovery-ignored-caches.md))
 - 2027-01-09 [A recovery never heard members of 0.3.0](bugs/a-recovery-never-heard-members-of-0.3.0.md) ([superseded](decisions/mixing-only-with-0.4.1.md))
 - 2027-01-09 [A recovery never called full members](bugs/a-recovery-never-called-full-members.md)
 - 2027-01-09 [A recovery guessed at undated records](bugs/a-recovery-guessed-at-undated-records.md)
