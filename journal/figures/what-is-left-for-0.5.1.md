@@ -21,7 +21,7 @@ The promises gained two lines that a second reader called new limits: a cache st
 - The orderer's keyed sum on its own writes, the check of a record's sum at the ports, and the leave that waits for a silent member
 - Long gets on slow lines, and the refusal `slow_line`
 - The checksums of an archive's lines
-- The mends for what the independent tests found: erasure orders, unchecked mandates, nodes that are off a roll, caches in a second recovery, and spans before the switch
+- The mends for what the independent tests found (the changed exhaustive test in `rules/recovery/caches.rs` has had no second reader either): erasure orders, unchecked mandates, nodes that are off a roll, caches in a second recovery, and spans before the switch
 - The time that is pushed only to gateways, and far ranges that move in turn
 
 Several new tests were never seen to fail without their fixes, among them the transport's two of nodes that are off a roll, and the later ones of erasing and of the commands.
