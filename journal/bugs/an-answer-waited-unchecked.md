@@ -10,4 +10,6 @@ No check is the last: a reply still waits in the port's buffer and the kernel's.
 
 **Cost.** One more SHA-256 of each value that is read. That took 0.22 µs for 100 bytes and 0.6 ms for 1 MiB, in each of three runs of the optimized dev build, on a busy machine with SHA instructions. Boards without them were not measured.
 
+At first that was once for each command. The fault scenario `slow-clients` then failed: its pipelines of a thousand gets of 1 MiB share one read, and the port's thread hashed it for each, for seconds. Gets that share an answer now share its check.
+
 **Test.** `a_record_that_has_changed_since_it_was_checked_reaches_no_reply`.

@@ -81,16 +81,40 @@ impl Expected for Option<Measure> {
 ///
 /// Every record comes this way to its reply, and bad memory may have changed it while the answer waited for its turn.
 pub(crate) fn expect<T: Expected>(answer: Answer) -> Result<T, Failure> {
-    let response = answer?;
-    if !response.is_sound() {
-        let has_written = matches!(response, Response::Written(_) | Response::Bundle(_));
-        return Err(if has_written { Failure::OutcomeUnknown } else { Failure::Unavailable });
-    }
-    match response.split_age() {
+    match checked(answer)?.split_age() {
         (response, None) => T::take(response),
         (response, Some(age)) => T::take_aged(response, age),
     }
     .ok_or(Failure::OutcomeUnknown)
+}
+
+fn checked(answer: Answer) -> Answer {
+    match answer? {
+        response if response.is_sound() => Ok(response),
+        Response::Written(_) | Response::Bundle(_) => Err(Failure::OutcomeUnknown),
+        _ => Err(Failure::Unavailable),
+    }
+}
+
+/// For an answer that many gets share. Its record is checked now and loses its sum, so that it is not hashed for each.
+pub(crate) fn checked_once(answer: Answer) -> Answer {
+    let mut response = checked(answer)?;
+    let found = match &mut response {
+        Response::Aged(_, found) => found,
+        found => found,
+    };
+    if let Response::Value(Some(record)) = found {
+        record.sum = None;
+    }
+    Ok(response)
+}
+
+#[test]
+fn a_record_that_many_gets_share_is_checked_once() {
+    let sound = Record::new("key".into(), "value".into(), "1".parse().unwrap()).with_sum();
+    let shared = |record| checked_once(Ok(Response::Value(Some(record))));
+    assert!(matches!(shared(sound.clone()), Ok(Response::Value(Some(Record { sum: None, .. })))));
+    assert_eq!(shared(Record { value: "walue".into(), ..sound }), Err(Failure::Unavailable));
 }
 
 #[test]

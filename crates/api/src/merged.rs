@@ -10,6 +10,7 @@ use ringkeep_core::{Answer, Change, Edit, Edited, Failure, Record, Response, Wri
 use ringkeep_node::Deadline;
 use smallvec::{SmallVec, smallvec};
 
+use crate::expected::checked_once;
 use crate::metrics::Operation;
 use crate::sequencer::{Action, Tag};
 
@@ -95,6 +96,7 @@ impl Merged {
             give(tag, operation, answer);
             return again;
         }
+        let answer = checked_once(answer);
         let last_write = self.commands.iter().rposition(|(_, part)| !matches!(part, Part::ReadBack(_)));
         let step_of = |(_, part): &(Tag, Part)| if let Part::Increment(step) = part { *step } else { 0 };
         let mut steps_left: i64 = self.commands.iter().map(step_of).sum();
