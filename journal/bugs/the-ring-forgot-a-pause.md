@@ -27,3 +27,8 @@ If most members ran, the first of them to lose its clock finds too few who are l
 **Cost.** A calm ring pays nothing. Where a member's clock is outvoted while the range has no other quorum that is level, as beside a dead member of three, the writes in hand are refused, unapplied. The orderer may hold writes for 1 s first.
 
 **Tests.** `ring_clock/forgotten_pauses.rs`, and `StepBack` in `crates/model/src/lateness.rs`, which is safe in 8,711,969 states. On real processes all 40 old puts were then refused, in five tries.
+
+## A clause that lost its test
+
+With this fix, the mutation run no longer caught `a-step-back-asks-the-fellows`: members that step back without asking each other now lose their proof and break the time, so the late write of its story is void anyway.
+The clause still keeps writes going. Without it, puts were refused just after the thaw on 3 of 8 seeds, and with it on none. `members_that_ran_refuse_no_write_as_the_rest_thaw` now catches it. The older story is unchanged.

@@ -20,16 +20,17 @@ The promises gained two lines that a second reader called new limits: a cache st
 
 - The orderer's keyed sum on its own writes, the check of a record's sum at the ports, and the leave that waits for a silent member
 - Long gets on slow lines, and the refusal `slow_line`
-- The checksums of an archive's lines
+- The checksums of an archive's lines, and the one check of an answer that several gets share
 - The mends for what the independent tests found (the changed exhaustive test in `rules/recovery/caches.rs` has had no second reader either): erasure orders, unchecked mandates, nodes that are off a roll, caches in a second recovery, and spans before the switch
 - The time that is pushed only to gateways, and far ranges that move in turn
 
-Several new tests were never seen to fail without their fixes, among them the transport's two of nodes that are off a roll, and the later ones of erasing and of the commands.
+Several new tests were never seen to fail without their fixes, among them the transport's two of nodes that are off a roll, the later ones of erasing and of the commands, the story of a rolling restart, and the node's `a_get_that_arrives_during_a_pause…`, `an_overtaken_get…` and `many_connections_take_turns…`.
 
 ## Not run
 
 - A burst of 20,000 joins, or of 2,000 into a loaded ring. The largest were 150 on real processes, and 3,000 in the simulator.
 - Any timing of this code against 0.5.0. A record is 5 bytes longer on the wire, a postmark to a fellow 5 to 7, and a read is hashed once more.
+- The README's test command on 2 cores.
 - A campaign of fresh seeds, the fault suite at full size, and most of the older cases.
 
 With 200,000 records, 200 joins were still moving ranges after 110 s, where 0.5.0 rested after 79 s. That is one run of each, on builds and cores that differed.
@@ -38,6 +39,8 @@ With 200,000 records, 200 joins were still moving ranges after 110 s, where 0.5.
 
 On a machine with a load of 150 to 270, 11 and 6 of about 80 short scenarios failed, with no wrong answer. Three of the six were refusals within the same four seconds. None was traced further.
 `internet-orderers-replaced` failed in both, and then passed 6 runs of 6 on cores of its own, as it did for 0.5.0. Its time to heal was 8 to 16 s for either.
+
+`internet-disk-altered` failed once in a whole run of CI, at a load of about 110: a put was refused after 2.75 s, while its range was taken over from the damaged orderer. It was not traced. Alone, it passed 4 runs of 4, as did 0.5.0.
 
 ## Leads in the packages
 

@@ -140,6 +140,24 @@ fn members_that_ran_ask_each_other_before_they_step_back() -> Checked {
     Ok(())
 }
 
+/// As above. A step back would cost them their proof, and their range the writes that are under way.
+#[test]
+fn members_that_ran_refuse_no_write_as_the_rest_thaw() -> Checked {
+    for seed in 0..8 {
+        let (mut ring, key) = ring(seed, 0..24)?;
+        let frozen: Vec<usize> = [add_gateway(&mut ring), 0, 1].into_iter().chain(4..24).collect();
+        ring.run_for(10 * SECOND)?;
+        ring.world.screen([ORDERER, ORDERER + 1], is!(Time(_)));
+        freeze_with_a_put(&mut ring, &frozen, &key)?;
+        ring.world.lift_snares();
+        for _ in 0..14 {
+            assert_eq!(ring.put(ORDERER, &key)?.err(), None, "seed {seed}");
+            ring.run_for(300 * MS)?;
+        }
+    }
+    Ok(())
+}
+
 /// That looks like one clock that leaps. No range has a quorum meanwhile, so nothing newer can be saved.
 #[test]
 fn a_pause_of_all_hosts_but_one_saves_no_write_to_undo() -> Checked {
