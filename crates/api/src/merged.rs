@@ -10,7 +10,6 @@ use ringkeep_core::{Answer, Change, Edit, Edited, Failure, Record, Response, Wri
 use ringkeep_node::Deadline;
 use smallvec::{SmallVec, smallvec};
 
-use crate::expected::checked_once;
 use crate::metrics::Operation;
 use crate::sequencer::{Action, Tag};
 
@@ -96,7 +95,6 @@ impl Merged {
             give(tag, operation, answer);
             return again;
         }
-        let answer = checked_once(answer);
         let last_write = self.commands.iter().rposition(|(_, part)| !matches!(part, Part::ReadBack(_)));
         let step_of = |(_, part): &(Tag, Part)| if let Part::Increment(step) = part { *step } else { 0 };
         let mut steps_left: i64 = self.commands.iter().map(step_of).sum();
@@ -157,4 +155,17 @@ fn a_put_that_needs_its_key_unwritten_merges_with_none() {
         Merged::new((0, 0), Action::Write(write), Deadline::within(Default::default()))
     };
     assert!(put(true).absorb(put(false)).is_some() && put(false).absorb(put(true)).is_some());
+}
+
+#[test]
+fn gets_that_share_an_answer_each_keep_its_sum() {
+    let get = |place| {
+        Merged::new((0, place), Action::Get("k".into(), Duration::ZERO), Deadline::within(Default::default()))
+    };
+    let mut merged = get(0);
+    assert!(merged.absorb(get(1)).is_none());
+    let record = Record::new("k".into(), "v".into(), "1".parse().unwrap()).with_sum();
+    let (answer, mut shares) = (Ok(Response::Value(Some(record))), Vec::new());
+    merged.share(answer.clone(), |_, _, share| shares.push(share));
+    assert_eq!(shares, [answer.clone(), answer]);
 }

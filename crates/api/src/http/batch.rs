@@ -26,7 +26,7 @@ use super::refusal::parse_json;
 use super::sets::{change_of, patched};
 use super::tries::Tries;
 use super::{Due, Permitted, Shared};
-use crate::expected::{Dated, expect};
+use crate::expected::{Dated, Stint, expect};
 use crate::metrics::Operation;
 use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
@@ -221,6 +221,7 @@ fn poll_answer(
     cx: &mut Context<'_>,
     sequencer: &mut Sequencer,
     bundles: &mut Bundles,
+    stint: &mut Stint,
 ) -> Poll<Option<(u32, Answer)>> {
     let bundled = bundles.poll_answer(cx);
     if let Poll::Ready(Some(_)) = bundled {
@@ -228,7 +229,11 @@ fn poll_answer(
     }
     match sequencer.poll_answer(cx) {
         Poll::Ready(None) => bundled,
-        other => other.map(|it| it.map(|((_, place), answer)| (place, answer))),
+        Poll::Ready(Some(((_, place), answer))) => Poll::Ready(Some((place, stint.check(answer)))),
+        Poll::Pending => {
+            *stint = Stint::default();
+            Poll::Pending
+        }
     }
 }
 
@@ -269,8 +274,10 @@ async fn run(
     let mut keep_room_for = |keys| drop(room.split(room.num_permits().saturating_sub(keys)));
     keep_room_for(sequencer.keys_in_hand() + bundles.load());
     let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
-    let mut turn_bytes = 0;
-    while let Some((place, answer)) = poll_fn(|cx| poll_answer(cx, &mut sequencer, &mut bundles)).await {
+    let (mut turn_bytes, mut stint) = (0, Stint::default());
+    while let Some((place, answer)) =
+        poll_fn(|cx| poll_answer(cx, &mut sequencer, &mut bundles, &mut stint)).await
+    {
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
         results[place as usize] =
             outcome(answer).unwrap_or_else(|it| failed(if may_be_unseen { it.for_all_tries() } else { it }));
@@ -282,7 +289,7 @@ async fn run(
         }
         turn_bytes += results[place as usize].value.as_ref().map_or(0, |value| value.bytes.len());
         if turn_bytes >= TURN_BYTES {
-            turn_bytes = 0;
+            (turn_bytes, stint) = (0, Stint::default());
             service.stand_back().await;
         }
     }

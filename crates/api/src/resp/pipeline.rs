@@ -14,6 +14,7 @@ use super::output::Output;
 use super::plan::Plan;
 use super::reply::{Dialect, Reply, Shape};
 use super::sets::Question;
+use crate::expected::Stint;
 use crate::memory::{Lease, Pool};
 use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer, Tag};
@@ -189,14 +190,14 @@ impl Pipeline {
 
     /// Starts what can start, and encodes the replies whose turn has come. Returns whether anything ended.
     pub fn advance(&mut self, cx: &mut Context<'_>, out: &mut Output, resender: Option<Unpushed>) -> bool {
-        let mut moved = false;
+        let (mut moved, mut stint) = (false, Stint::default());
         while let Some(((number, place), answer)) = self.next_answer(cx) {
             moved = true;
             let slot = &mut self.slots[(number - self.first) as usize];
             let Progress::Gathering(gathering) = &mut slot.progress else { continue };
             slot.bytes -= BOOKKEEPING_BYTES - ANSWERED_BYTES;
             self.held_bytes -= BOOKKEEPING_BYTES - ANSWERED_BYTES;
-            let mut part = gathering.part(answer);
+            let mut part = gathering.part(stint.check(answer));
             let len = match &part {
                 Ok(Reply::Bulk(value)) => Some(value.len()),
                 Ok(members @ (Reply::Members { .. } | Reply::Array(_))) => Some(members.size()),

@@ -290,8 +290,9 @@ impl Response {
             Response::Aged(_, response) => response.is_sound(),
             Response::Written(written) => written.previous.iter().all(Record::is_sound),
             Response::Bundle(answers) => answers.iter().flatten().all(Response::is_sound),
-            Response::Page(Page { records, .. }) | Response::Changes(Ok(Changes { records, .. })) => {
-                records.iter().all(Record::is_sound)
+            Response::Page(Page { records, .. }) => records.iter().all(Record::is_sound),
+            Response::Changes(Ok(Changes { records, replaced, .. })) => {
+                records.iter().chain(replaced).all(Record::is_sound)
             }
             _ => true,
         }
