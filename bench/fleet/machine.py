@@ -10,6 +10,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -26,6 +27,7 @@ from archivist import digest_of_catalog, digest_of_export, write_catalog
 
 BASE_PORT, BUNDLE_PORT, COLLECTOR_PORT = 15000, 14999, 7399
 GATEWAY_MBIT_S = 1000
+BURST_SHARE = 0.1
 BULK_SECONDS_MAX = 150
 SLOW_LINES_KEPT = 150
 COSTS = ["sent_bytes_per_second", "addresses_met_in_30s", "cpu_percent", "rss_mib"]
@@ -116,6 +118,7 @@ def form() -> None:
         "network": args.dir / "network.json",
         "machines": ",".join(regions),
         "churn": "none" if me.role == GATEWAY else "none,steady,rough,steady",
+        "burst": round(BURST_SHARE * me.nodes),
         "costs-every": 30,
     }
     if args.index == 0:
@@ -141,10 +144,34 @@ def preload() -> None:
         mark("loading", began, time.time())
 
 
+def host_pid() -> int:
+    return int((ring / "pid").read_text())
+
+
+def node_pids() -> list[str]:
+    return subprocess.check_output(["pgrep", "-P", str(host_pid())], text=True).split()
+
+
 def churn() -> None:
     """Steps to the next style: steady, rough, and steady again."""
     if me in plan.members:
-        subprocess.run(["kill", "-USR2", (ring / "pid").read_text().strip()], check=True)
+        os.kill(host_pid(), signal.SIGUSR2)
+
+
+def burst() -> None:
+    """A tenth as many nodes again join within a minute, all through one seed. It does not wait for them."""
+    if me in plan.members:
+        os.kill(host_pid(), signal.SIGUSR1)
+
+
+def pin() -> None:
+    """Takes the cores of each gateway and of its emulated line, as lists for taskset.
+
+    The line runs at real-time priority, so on a core that they share it interrupts the gateway.
+    """
+    if me.role == GATEWAY:
+        for cores, pid in zip(args.words, [*node_pids(), host_pid()], strict=True):
+            subprocess.run(["taskset", "-apc", cores, str(pid)], check=True, stdout=subprocess.DEVNULL)
 
 
 def send_load(steps: list[str], share: float, *options: object) -> None:
@@ -228,9 +255,7 @@ def profile() -> None:
             samples[f"{thread}\t{call}\t{symbols[0][:120]}"] += 1
     (args.out / f"{name}.json.gz").write_bytes(gzip.compress(json.dumps(samples).encode()))
     if me in plan.members:
-        host = (ring / "pid").read_text().strip()
-        nodes = subprocess.run(["pgrep", "-P", host], capture_output=True, text=True, check=True).stdout
-        targets = [f"--attach={pid}" for pid in nodes.split()[-4:]]
+        targets = [f"--attach={pid}" for pid in node_pids()[-4:]]
         spawn(f"calls-{int(time.time())}", "timeout", "-sINT", seconds, "strace", "-cfq", *targets).wait()
 
 
@@ -290,6 +315,8 @@ STEPS = [
     form,
     preload,
     churn,
+    burst,
+    pin,
     load,
     gateway,
     bulk,

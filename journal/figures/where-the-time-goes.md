@@ -206,3 +206,16 @@ At `26bfd9ff`, one run, built as a package is but with the second run's profile.
 
 The code and the machines both differ, so no row shows what one change gained. The five machines that healed last had 19 to 58% stolen. The restore was stopped at 81%, to keep the run within its cost.
 At the gateway's limit, its hatches took 1.5 cores, its lanes 1.3, its ports 0.8 and its protocol's thread 0.5. Each queued for a core about as long as it ran, or longer, while a quarter of the machine was idle.
+
+## The fourth run
+
+### The questions, before it
+
+1. Does a ring of 20,000 that forms in 90 s hold, now that [ranges move in turn](../bugs/a-burst-of-joins-flooded-the-founders.md)? Twice it collapsed, and no smaller ring showed that.
+2. What do 2,000 more joins in a minute, `rough` churn and a region's cut do at the full rate?
+3. What do gets and writes take through every node, and what does a request cost?
+4. What does one gateway carry among real members, alone and beside the ring's load? How much of its old queueing was the rig's real-time threads on its cores?
+5. Past their limits, how do the gateway and the ring give way, and do they come back?
+
+The members need the third run's 170 machines, as 125 were crowded. A rehearsal comes first, with 3,000 nodes on 24 machines. It tries the new steps, and answers the last part of question 4 on the unchanged product:
+one machine can't hold a gateway at 68,000 requests a second and enough real members to serve it.
