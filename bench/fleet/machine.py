@@ -7,6 +7,7 @@ docs/internals/load-tool.md has the order of the steps. It needs only Python's o
 import argparse
 import gzip
 import json
+import math
 import os
 import re
 import shutil
@@ -98,6 +99,8 @@ def form() -> None:
     began, network = time.time(), json.loads((args.plan / "wan.json").read_text())
     if me.role == GATEWAY:
         network["uplink_mbit_s"] = GATEWAY_MBIT_S
+        # As docs/website.md asks.
+        Path("/proc/sys/net/core/rmem_max").write_text(str(32 << 20))
     (args.dir / "network.json").write_text(json.dumps(network))
     regions = [
         f"{it.address}={network['regions'][0] if it.role == GATEWAY else it.role}"
@@ -176,7 +179,8 @@ def pin() -> None:
 
 def send_load(steps: list[str], share: float, *options: object) -> None:
     """The steps follow each other without a pause. Each is NAME:RATE:SECONDS[:OPTION=VALUE]."""
-    at, count, running = time.time() + 1, len(plan.machines), []
+    # Summaries count by whole seconds.
+    at, count, running = math.ceil(time.time()) + 1.0, len(plan.machines), []
     for step in steps:
         name, rate, seconds, *extras = step.split(":")
         time.sleep(max(0, at - 1 - time.time()))

@@ -177,7 +177,7 @@ def describe_serving(began: float, ended: float) -> None:
         print(f"  {region}:", describe_waits(summaries, began, ended))
     costs = [json.loads(gzip.decompress((it.folder / "costs.json.gz").read_bytes())) for it in members]
     spans = [span for log in costs for span in log if began <= span["from"] and span["to"] <= ended]
-    for name in spans[0].keys() - {"from", "to"}:
+    for name in sorted({name for span in spans for name in span} - {"from", "to"}):
         print(f"  nodes' {name}:", spread((value for span in spans for value in span[name]), 1))
 
 

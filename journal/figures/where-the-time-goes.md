@@ -218,4 +218,4 @@ At the gateway's limit, its hatches took 1.5 cores, its lanes 1.3, its ports 0.8
 5. Past their limits, how do the gateway and the ring give way, and do they come back?
 
 The members need the third run's 170 machines, as 125 were crowded. A rehearsal comes first, with 3,000 nodes on 24 machines. It tries the new steps, and answers the last part of question 4 on the unchanged product:
-one machine can't hold a gateway at 68,000 requests a second and enough real members to serve it.
+one machine can't hold a gateway at 68,000 requests a second and enough real members to serve it. [They were not the cause](the-rigs-threads-were-not-the-gateways-trouble.md).
