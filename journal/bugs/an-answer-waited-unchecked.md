@@ -6,7 +6,7 @@
 
 **Fix.** Both ports take every answer through one function, just before they make a reply of it, and that now checks each record's sum. A read is refused, and can be sent again. A swap has been applied, so its outcome is unknown.
 
-No check is the last: a reply that has been made still waits for the rest of its batch or command, behind its connection's earlier replies, and in the port's buffer and the kernel's. Only a client could cover that, and the sum is not in the API.
+No check is the last. Short Redis replies that a slow client has yet to read wait unchecked in the port's buffer, as does an HTTP body once it is made, and all in the kernel's. Only a client could cover that, and the sum is not in the API.
 
 **Cost.** One more SHA-256 of each value that is read. That took 0.22 µs for 100 bytes and 0.6 ms for 1 MiB, in each of three runs of the optimized dev build, on a busy machine with SHA instructions. Boards without them were not measured.
 
@@ -14,4 +14,9 @@ At first that was once for each command. The fault scenario `slow-clients` then 
 
 **A review found two gaps.** That shared answer then waited unchecked for its connection's next turn, as a batch of long values and a pipeline of questions about a large set do. And the feed's `replaced` records were never checked. Now each share keeps its sum. A port remembers the last value of 1 KiB or more that it has hashed, by its address, only until it next waits (`Stint`). So a thousand gets that are answered in one go cost one hash, and one that has waited is hashed again.
 
-**Tests.** `a_record_that_has_changed_since_it_was_checked_reaches_no_reply`, `gets_that_share_an_answer_each_keep_its_sum` and `a_stint_hashes_a_shared_record_once…`.
+**An independent test then showed the main wait still open,** on real processes, 9 times of 9. It flipped a bit of a value whose reply waited behind a stuck key, in a Redis pipeline, an `MGET` and an HTTP batch, or for a client that was slow to read. The check came as the answer arrived, and the reply that was made of it had no sum.
+
+A reply now keeps an XXH3 of its values from that moment, and is checked against it as it is encoded. That covers a set's members too, which have no sum of their own, and takes 8 bytes where keeping the record would take over 100.
+A value of 64 KiB or more waits in the Redis port's buffer by reference, so it is checked again before its last byte goes. Its connection is closed if it has changed. That makes up to three quick hashes of each value that is read.
+
+**Tests.** `tests/test_bad_memory.py`, `a_record_that_has_changed_since_it_was_checked_reaches_no_reply`, `gets_that_share_an_answer_each_keep_its_sum` and `a_stint_hashes_a_shared_record_once…`.

@@ -79,7 +79,7 @@ impl Expected for Option<Measure> {
 
 /// An answer of the wrong kind tells nothing about what happened.
 ///
-/// Bad memory may have changed a record while its answer waited, so this checks it, unless a [`Stint`] just has.
+/// Bad memory may have changed a record while its answer waited, so this checks it, unless a [stint](crate::stint) just has.
 pub(crate) fn expect<T: Expected>(answer: Answer) -> Result<T, Failure> {
     let response = answer?;
     if !response.is_sound() {
@@ -91,64 +91,6 @@ pub(crate) fn expect<T: Expected>(answer: Answer) -> Result<T, Failure> {
         (response, Some(age)) => T::take_aged(response, age),
     }
     .ok_or(Failure::OutcomeUnknown)
-}
-
-/// A shorter value costs too little to hash for each get that shares it.
-const SHARED_CHECK_LEN_MIN: usize = 1 << 10;
-
-/// A run of replies that are made with no wait between them. It must not be kept across one.
-///
-/// Gets that share an answer come one after another, so a long record is hashed once for all those of a stint.
-#[derive(Default)]
-pub(crate) struct Stint {
-    /// The latest long record, and whether it was sound.
-    checked: Option<(Record, bool)>,
-}
-
-impl Stint {
-    /// Checks a get's long record, and takes its sum off. The answer must go straight on to [`expect`].
-    pub fn check(&mut self, mut answer: Answer) -> Answer {
-        let found = match &mut answer {
-            Ok(Response::Aged(_, found)) => found,
-            Ok(found) => found,
-            Err(_) => return answer,
-        };
-        if let Response::Value(Some(record)) = found
-            && record.value.len() >= SHARED_CHECK_LEN_MIN
-        {
-            self.checked.take_if(|(checked, _)| !is_same_in_memory(checked, record));
-            if !self.checked.get_or_insert_with(|| (record.clone(), record.is_sound())).1 {
-                return Err(Failure::Unavailable);
-            }
-            record.sum = None;
-        }
-        answer
-    }
-}
-
-fn is_same_in_memory(one: &Record, other: &Record) -> bool {
-    std::ptr::eq(&one.value[..], &other.value[..])
-        && (&one.key, one.version, one.kind, one.sum) == (&other.key, other.version, other.kind, other.sum)
-}
-
-#[test]
-fn a_stint_hashes_a_shared_record_once_and_takes_no_other_for_it() {
-    let value = vec![b'v'; SHARED_CHECK_LEN_MIN];
-    let sound = Record::new("key".into(), value.clone().into(), "1".parse().unwrap()).with_sum();
-    let passes = |stint: &mut Stint, record: &Record| {
-        let answer = stint.check(Ok(Response::Value(Some(record.clone()))));
-        assert!(matches!(answer, Ok(Response::Value(Some(Record { sum: None, .. }))) | Err(_)));
-        answer.is_ok()
-    };
-    let other_value = Record { value: value.to_ascii_uppercase().into(), ..sound.clone() };
-    let other_version = Record { version: "2".parse().unwrap(), ..sound.clone() };
-    for altered in [other_value, other_version] {
-        let mut stint = Stint::default();
-        let verdicts = [&sound, &altered, &altered, &sound].map(|record| passes(&mut stint, record));
-        assert_eq!(verdicts, [true, false, false, true]);
-        // Only a record that is not hashed again could pass by a false verdict.
-        assert!(passes(&mut Stint { checked: Some((altered.clone(), true)) }, &altered));
-    }
 }
 
 #[test]

@@ -23,6 +23,7 @@ pub mod resp;
 mod sequencer;
 mod server;
 mod service;
+mod stint;
 mod swap;
 mod tls;
 mod write_window;

@@ -26,11 +26,12 @@ use super::refusal::parse_json;
 use super::sets::{change_of, patched};
 use super::tries::Tries;
 use super::{Due, Permitted, Shared};
-use crate::expected::{Dated, Stint, expect};
+use crate::expected::{Dated, expect};
 use crate::metrics::Operation;
 use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, write};
+use crate::stint::Stint;
 
 const REPLY_VALUE_BYTES_MAX: usize = 16 << 20;
 /// A batch waits for room for this part of the deadline at most.
@@ -274,7 +275,7 @@ async fn run(
     let mut keep_room_for = |keys| drop(room.split(room.num_permits().saturating_sub(keys)));
     keep_room_for(sequencer.keys_in_hand() + bundles.load());
     let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
-    let (mut turn_bytes, mut stint) = (0, Stint::default());
+    let (mut turn_bytes, mut stint, mut prints) = (0, Stint::default(), Vec::new());
     while let Some((place, answer)) =
         poll_fn(|cx| poll_answer(cx, &mut sequencer, &mut bundles, &mut stint)).await
     {
@@ -287,10 +288,18 @@ async fn run(
         if left >= results.len() / 5 {
             mostly_done_after = deadline.arrived.elapsed();
         }
-        turn_bytes += results[place as usize].value.as_ref().map_or(0, |value| value.bytes.len());
+        if let Some(value) = &results[place as usize].value {
+            turn_bytes += value.bytes.len();
+            prints.push((place as usize, stint.print(&value.bytes)));
+        }
         if turn_bytes >= TURN_BYTES {
             (turn_bytes, stint) = (0, Stint::default());
             service.stand_back().await;
+        }
+    }
+    for (place, print) in prints {
+        if results[place].value.as_ref().is_some_and(|value| stint.print(&value.bytes) != print) {
+            results[place] = failed(Failure::Unavailable.into());
         }
     }
     let tail = deadline.arrived.elapsed().saturating_sub(mostly_done_after).as_millis();

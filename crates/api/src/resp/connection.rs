@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{BufMut, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
@@ -294,7 +294,7 @@ impl Connection {
         while self.output.has_remaining() {
             match stream.as_mut().poll_write(cx, self.output.chunk())? {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Poll::Ready(count) => self.output.advance(count),
+                Poll::Ready(count) => self.output.advance(count)?,
                 Poll::Pending => break,
             }
             wrote = true;

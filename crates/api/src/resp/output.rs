@@ -2,18 +2,26 @@
 //! several times what its lease covers.
 
 use std::collections::VecDeque;
+use std::io;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use crate::memory::ALLOWANCE;
+use crate::stint::print;
 
 /// Below this, a copy costs less than a write of its own.
 pub(super) const SHARED_MIN: usize = 64 << 10;
 
+struct Chunk {
+    unsent: Bytes,
+    /// If it is a long value but for its last byte, all of that, and its print.
+    value: Option<(Bytes, u64)>,
+}
+
 #[derive(Default)]
 pub(super) struct Output {
     /// These go out before `tail`.
-    chunks: VecDeque<Bytes>,
+    chunks: VecDeque<Chunk>,
     chunks_len: usize,
     pub tail: BytesMut,
     /// Whether `tail` has grown past what an idle connection may keep.
@@ -21,38 +29,44 @@ pub(super) struct Output {
 }
 
 impl Output {
-    pub fn share(&mut self, value: Bytes) {
-        let head = Bytes::copy_from_slice(&self.tail);
+    /// Its last byte goes out only if all the rest were still those of its print.
+    pub fn share(&mut self, value: Bytes, print: u64) {
+        let (head, last) = (Bytes::copy_from_slice(&self.tail), value.len() - 1);
         self.has_grown |= self.tail.len() > ALLOWANCE / 4;
         self.tail.clear();
-        self.chunks_len += head.len() + value.len();
-        self.chunks.extend([head, value].into_iter().filter(|chunk| !chunk.is_empty()));
+        self.tail.put_u8(value[last]);
+        self.chunks_len += head.len() + last;
+        self.chunks.extend((!head.is_empty()).then_some(Chunk { unsent: head, value: None }));
+        self.chunks.push_back(Chunk { unsent: value.slice(..last), value: Some((value, print)) });
     }
-}
 
-impl Buf for Output {
-    fn remaining(&self) -> usize {
+    pub fn remaining(&self) -> usize {
         self.chunks_len + self.tail.len()
     }
 
-    fn chunk(&self) -> &[u8] {
-        self.chunks.front().map_or(&self.tail, |chunk| chunk)
+    pub fn has_remaining(&self) -> bool {
+        self.remaining() > 0
     }
 
-    fn advance(&mut self, mut count: usize) {
-        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.len() <= count) {
-            count -= chunk.len();
-            self.chunks_len -= chunk.len();
-        }
+    pub fn chunk(&self) -> &[u8] {
+        self.chunks.front().map_or(&self.tail, |chunk| &chunk.unsent)
+    }
+
+    /// So much of [`Output::chunk`] has gone out. After an error the connection must be closed.
+    pub fn advance(&mut self, count: usize) -> io::Result<()> {
         if let Some(chunk) = self.chunks.front_mut() {
-            chunk.advance(count);
+            chunk.unsent.advance(count);
             self.chunks_len -= count;
-            return;
+            return match self.chunks.pop_front_if(|chunk| chunk.unsent.is_empty()).and_then(|it| it.value) {
+                Some((value, was)) if print(&value) != was => Err(io::ErrorKind::InvalidData.into()),
+                _ => Ok(()),
+            };
         }
         self.has_grown |= self.tail.len() > ALLOWANCE / 4;
         self.tail.advance(count);
         if self.tail.is_empty() && self.has_grown {
             *self = Output::default();
         }
+        Ok(())
     }
 }

@@ -14,11 +14,11 @@ use super::output::Output;
 use super::plan::Plan;
 use super::reply::{Dialect, Reply, Shape};
 use super::sets::Question;
-use crate::expected::Stint;
 use crate::memory::{Lease, Pool};
 use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer, Tag};
 use crate::service::{Service, value_bytes};
+use crate::stint::Stint;
 use smallvec::smallvec;
 
 /// How far replies may pile up behind one that is slow.
@@ -42,6 +42,8 @@ struct Slot {
     dialect: Dialect,
     bytes: usize,
     writes: bool,
+    /// That of the parts that it has gathered, as they were made.
+    print: Option<u64>,
     /// For a read of records, the permit that must still stand when its reply leaves.
     reader: Option<Arc<Permit>>,
     /// Whether it found the pipeline empty, as the first of a client's batch does.
@@ -163,6 +165,7 @@ impl Pipeline {
             dialect,
             bytes,
             writes,
+            print: None,
             reader,
             leads,
             pushed_at: Moment::now(),
@@ -220,6 +223,9 @@ impl Pipeline {
                     part = Err(if wrote { Failure::OutcomeUnknown } else { Failure::Overloaded });
                 }
             }
+            if let Ok(part) = &part {
+                slot.print = Some(slot.print.unwrap_or(0).wrapping_add(part.print(&mut stint)));
+            }
             if let Some(reply) = gathering.add(place as usize, part) {
                 slot.progress = Progress::Done(reply);
                 self.sequencer.forget(number);
@@ -241,6 +247,10 @@ impl Pipeline {
                 },
                 Progress::Gathering(_) => break,
             };
+            if !matches!(reply, Reply::Error(_)) && slot.print.is_some_and(|it| it != reply.print(&mut stint))
+            {
+                reply = if slot.writes { Failure::OutcomeUnknown } else { Failure::Unavailable }.into();
+            }
             if slot.reader.as_ref().is_some_and(|permit| permit.is_withdrawn()) {
                 reply = Failure::Overdue.into();
             }
@@ -251,7 +261,7 @@ impl Pipeline {
             {
                 reply.forestall_resending();
             }
-            reply.encode(dialect, out);
+            reply.encode(dialect, out, &mut stint);
             moved = true;
             self.held_bytes -= bytes;
             self.first += 1;

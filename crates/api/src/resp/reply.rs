@@ -7,6 +7,7 @@ use ringkeep_core::{Answer, Edited, Failure, Misfit, Record, Response, TagRefusa
 
 use super::output::{Output, SHARED_MIN};
 use crate::expected::{Measure, expect};
+use crate::stint::Stint;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Dialect {
@@ -73,7 +74,16 @@ impl Reply {
             }
     }
 
-    pub fn encode(&self, dialect: Dialect, output: &mut Output) {
+    /// Of its stored bytes. That of a whole is the sum of its parts'.
+    pub fn print(&self, stint: &mut Stint) -> u64 {
+        match self {
+            Reply::Bulk(bytes) | Reply::Members { encoded: bytes, .. } => stint.print(bytes),
+            Reply::Array(items) => items.iter().fold(0, |sum, item| sum.wrapping_add(item.print(stint))),
+            _ => 0,
+        }
+    }
+
+    pub fn encode(&self, dialect: Dialect, output: &mut Output, stint: &mut Stint) {
         let out = &mut output.tail;
         match (self, dialect) {
             (Reply::Simple(text), _) => line(out, b'+', text),
@@ -81,7 +91,7 @@ impl Reply {
             (Reply::Integer(value), _) => number(out, b':', *value),
             (Reply::Bulk(bytes), _) if bytes.len() >= SHARED_MIN => {
                 number(out, b'$', bytes.len());
-                output.share(bytes.clone());
+                output.share(bytes.clone(), stint.print(bytes));
                 output.tail.put_slice(b"\r\n");
             }
             (Reply::Bulk(bytes), _) => bulk(out, bytes),
@@ -92,12 +102,12 @@ impl Reply {
                 if encoded.len() < SHARED_MIN {
                     out.put_slice(encoded)
                 } else {
-                    output.share(encoded.clone())
+                    output.share(encoded.clone(), stint.print(encoded))
                 }
             }
             (Reply::Array(items), _) => {
                 number(out, b'*', items.len());
-                items.iter().for_each(|item| item.encode(dialect, output));
+                items.iter().for_each(|item| item.encode(dialect, output, stint));
             }
             (Reply::Map(pairs), _) => {
                 match dialect {
@@ -106,7 +116,7 @@ impl Reply {
                 }
                 for (name, value) in pairs {
                     bulk(&mut output.tail, name.as_bytes());
-                    value.encode(dialect, output);
+                    value.encode(dialect, output, stint);
                 }
             }
         }
