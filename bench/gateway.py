@@ -49,6 +49,8 @@ parser.add_argument("--load-threads", type=int, default=4)
 parser.add_argument("--connections", type=int, default=128, help="of each load thread, by Redis")
 parser.add_argument("--members", type=int, default=20_000)
 parser.add_argument("--lateness-ms", type=float, default=0, help="the mean by which members reply late")
+parser.add_argument("--hot-keys", type=int, default=300, help="of the busiest keys, so many are hot")
+parser.add_argument("--stolen-percent", type=int, default=7, help="of its time, a member stands still")
 parser.add_argument("--keys", type=int, default=5_000_000)
 parser.add_argument("--workload", default="catalog")
 parser.add_argument("--max-age", type=int, help="that all gets allow; by Redis it must be 10")
@@ -245,6 +247,8 @@ with ExitStack() as stack:
         f"--threads={args.rig_threads}",
         f"--seed={SEED}",
         f"--lateness-ms={args.lateness_ms}",
+        f"--hot-keys={args.hot_keys}",
+        f"--stolen-percent={args.stolen_percent}",
     ]
     sizes += ["--before-switch"] * is_older
     rig = start(args.rig_cpus, args.tools / "ringkeep-puppets", "serving", folder, *sizes, log="rig.log")

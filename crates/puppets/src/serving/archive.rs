@@ -60,6 +60,11 @@ impl Archive {
         (record, 0)
     }
 
+    /// The load tool numbers its keys from the busiest down.
+    pub fn is_among_busiest(&self, id: Id, count: u64) -> bool {
+        self.preloaded.get(&(id.0 as u64)).is_some_and(|key| *key < count)
+    }
+
     pub fn read(&self, id: Id) -> State {
         let written = self.shards[shard_of(id)].lock().written.get(&id).cloned();
         written.unwrap_or_else(|| self.first_state(id))

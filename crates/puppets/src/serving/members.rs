@@ -5,16 +5,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ringkeep_core::wire::{
-    AsOf, ChangePage, Command, Content, Expiry, Glimpse, KeyState, Outcome, Peek, Peeked, Poll, Polled,
-    Postmark, Read, Report, RingTime, SharedOutcome, Submit, TimeCheck, Timeline, TimelineName, ToEntry,
-    ToMember, ToOrderer,
+    AsOf, ChangePage, Command, Content, Expiry, Glimpse, Grant, KeyState, Outcome, Peek, Peeked, Poll,
+    Polled, Postmark, Read, Report, RingTime, SharedOutcome, Submit, TimeCheck, Timeline, TimelineName,
+    ToEntry, ToMember, ToOrderer, Told,
 };
 use ringkeep_core::{
-    Era, Message, Packet, Page, Record, Sender, Span, Stamp, Tick, Version, Vote, Written, majority,
+    Era, Id, Message, Packet, Page, Record, Sender, Span, Stamp, Tick, Version, Vote, Written, majority,
 };
 
 use super::ForOverlay;
-use super::stage::Stage;
+use super::stage::{BYTE_TIME, Stage};
 use super::wheel::Wheel;
 use crate::FIRST_IP;
 use crate::ring::{LINEAGE, REPLICAS};
@@ -24,8 +24,6 @@ const SYNC_TIME: Duration = Duration::from_millis(2);
 const FIRST_SEQ: u64 = 1000;
 /// What the default upload cap allows.
 const PAGE_LEN: usize = 250_000;
-/// What a byte of a bundle takes of that cap.
-const BYTE_TIME: Duration = Duration::from_micros(1);
 /// Its orderer sends so many copies, and a member passes one on.
 const COPIES: u32 = 3;
 /// What a copy has beside the key and the value.
@@ -37,6 +35,12 @@ const TIMELINE: TimelineName = TimelineName(1);
 /// A real state is so old when it is vouched for, by the clocks' errors and the confirmation.
 const VOUCH_DELAY_MICROS: u64 = 800_000;
 const VOUCH_GAP_MICROS: u64 = 4_000_000;
+/// About what the members of the busiest key grant, at Tidewell's load.
+const GRANT: Grant = Grant { gap_ms: 20, direct: 18 };
+/// A question waits up to so long for its hub's next read.
+const HUB_WAIT_MS_MAX: u64 = 30;
+/// A hub answers twice.
+const ECHO_GAP: Duration = Duration::from_millis(10);
 
 fn ring_time(after: Duration) -> RingTime {
     RingTime((UNIX_EPOCH.elapsed().unwrap_or_default() + after).as_micros() as u64)
@@ -100,7 +104,8 @@ impl Visit<'_> {
     fn reply(&mut self, member: usize, after: Duration, mut messages: Vec<Message>) {
         messages.insert(0, Message::Postmark(Postmark::new(Some(ring_time(self.spent + after)), None)));
         let packet = Packet { lineage: Some(LINEAGE), messages };
-        self.wheel.send(member, &self.from.contact, self.spent + after + self.stage.lateness(), &packet);
+        let ready = self.spent + after + self.stage.lateness();
+        self.wheel.send(member, &self.from.contact, ready + self.stage.stall(member, ready), &packet);
     }
 
     fn handle(&mut self, Packet { lineage, messages }: Packet, overlay: &ForOverlay) {
@@ -137,6 +142,10 @@ impl Visit<'_> {
                         .into(),
                     );
                 }
+                Message::Entry(ToEntry::Ask { tag, id, have, .. }) => {
+                    replies.push(ToEntry::Taken { tag, likely: None, len: None }.into());
+                    self.answer_as_hub(tag, id, have);
+                }
                 Message::Overlay(_) => others.push(message),
                 _ => {}
             }
@@ -167,7 +176,24 @@ impl Visit<'_> {
         self.wheel.tally.reads += 1;
         self.wheel.tally.records += u64::from(record.is_some());
         let (route, sum) = ((!knows_route).then(|| range.route.clone()), withheld.and_then(|it| it.sum));
-        Report { state, record, route, sum, ..Report::empty(read.tag, None) }
+        Report { state, record, route, sum, ..Report::empty(read.tag, self.grant(read.id)) }
+    }
+
+    fn grant(&self, id: Id) -> Option<Grant> {
+        self.stage.archive.is_among_busiest(id, self.stage.hot_keys).then_some(GRANT)
+    }
+
+    fn answer_as_hub(&mut self, tag: u64, id: Id, have: Option<Version>) {
+        let wait = Duration::from_millis(fastrand::u64(..HUB_WAIT_MS_MAX));
+        let after = wait + self.quorum_time(&self.stage.range(id).seats) - SYNC_TIME;
+        let (record, _) = self.stage.archive.read(id);
+        let echo = record.as_ref().map_or(Told::Value(None), |it| Told::Version(it.version));
+        let is_known = have.is_some() && record.as_ref().map(|it| it.version) == have;
+        let first = if is_known { echo.clone() } else { Told::Value(record) };
+        for (told, after) in [(first, after), (echo, after + ECHO_GAP)] {
+            let told = ToEntry::Told { tag, told, is_hot: true, direct: Some(GRANT.direct) };
+            self.reply(self.me, after, vec![told.into()]);
+        }
     }
 
     /// The record is the latest, which is as true an answer as any. It has the age of its range's last vouch.

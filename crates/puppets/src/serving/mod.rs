@@ -3,8 +3,8 @@
 //! Each member has its own address, key, session, region and position, and ranges are placed as the product does.
 //! Delay and loss are those of `wan.json`, with the gateway in its first region. Reads and writes are answered from one
 //! shared archive, with the messages that real members send. The overlay's messages go to [real nodes](crate::ring).
-//! There is no churn, no limit on a member's line but for pages and the bundles that it orders,
-//! no hot-key grant, no long write, and no check of a write's conditions.
+//! Replies queue for their member's uplink, machines stand still now and then, and the busiest keys are hot, as if the
+//! rest of the ring read them too. There is no churn, no long write, and no check of a write's conditions.
 
 mod archive;
 mod members;
@@ -47,6 +47,12 @@ pub struct Options {
     /// A busy machine's further delay of each reply: the mean of an exponential draw
     #[arg(long, default_value_t = 0.0)]
     lateness_ms: f64,
+    /// So many of the load tool's busiest keys are hot
+    #[arg(long, default_value_t = 0)]
+    hot_keys: u64,
+    /// The percentage of its time that a machine stands still. One machine in 17 does so four times as much.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..25))]
+    stolen_percent: u8,
     /// Play a ring that has not made the switch to 0.5.0, and so takes a gateway of 0.4.1
     #[arg(long)]
     before_switch: bool,

@@ -25,6 +25,13 @@ pub const SEED: usize = 0;
 const GATEWAYS_REGION: usize = 0;
 /// More than placement looks at.
 const SUCCESSORS: usize = 64;
+/// What a byte takes of the default upload cap.
+pub const BYTE_TIME: Duration = Duration::from_micros(1);
+/// Members share so many machines, which stand still for so long at a time.
+const MACHINES: u64 = 170;
+const STALL_MICROS: u64 = 20_000;
+const BAD_MACHINE_PARTS: u64 = 17;
+const BAD_MACHINE_STALLS: u8 = 4;
 
 pub struct Range {
     pub seats: Vec<usize>,
@@ -53,12 +60,16 @@ pub struct Stage {
     pub member_clear_at: Vec<Mutex<Duration>>,
     /// And for the copies that it sends of the bundles that it orders.
     pub copies_clear_at: Vec<Mutex<Duration>>,
+    /// And for its short replies.
+    replies_clear_at: Vec<Mutex<Duration>>,
+    pub hot_keys: u64,
     ids: Vec<Id>,
     regions: Vec<usize>,
     /// By their successors. The first one's has a second span, which comes last.
     ranges: Vec<Range>,
     origin: Instant,
     lateness_ms: f64,
+    stolen_percent: u8,
 }
 
 /// By the nodes' own fit. The first few thousand also measure again, as the ring grows.
@@ -125,6 +136,9 @@ impl Stage {
             line_clear_at: Mutex::default(),
             member_clear_at: Vec::from_iter((0..options.members).map(|_| Mutex::default())),
             copies_clear_at: Vec::from_iter((0..options.members).map(|_| Mutex::default())),
+            replies_clear_at: Vec::from_iter((0..options.members).map(|_| Mutex::default())),
+            hot_keys: options.hot_keys,
+            stolen_percent: options.stolen_percent,
             origin: Instant::now(),
             lateness_ms: options.lateness_ms,
             peers,
@@ -161,6 +175,24 @@ impl Stage {
 
     pub fn lateness(&self) -> Duration {
         Duration::from_secs_f64(self.lateness_ms / 1000.0 * (1.0 - fastrand::f64()).recip().ln())
+    }
+
+    /// How long a member's machine will still stand still, at some time from now.
+    pub fn stall(&self, member: usize, from_now: Duration) -> Duration {
+        let (machine, at) = (member as u64 % MACHINES, (self.age() + from_now).as_micros() as u64);
+        let times = if machine % BAD_MACHINE_PARTS == 0 { BAD_MACHINE_STALLS } else { 1 };
+        let is_stalled = |slot: &u64| {
+            fastrand::Rng::with_seed(slot * MACHINES + machine).u8(..100) < times * self.stolen_percent
+        };
+        let last = (at / STALL_MICROS..).take_while(is_stalled).last();
+        Duration::from_micros(last.map_or(0, |slot| (slot + 1) * STALL_MICROS - at))
+    }
+
+    /// Until a short reply has left its member's uplink, behind the earlier ones.
+    pub fn queueing(&self, member: usize, len: usize) -> Duration {
+        let (mut clear_at, now) = (self.replies_clear_at[member].lock(), self.age());
+        *clear_at = now.max(*clear_at) + BYTE_TIME * len as u32;
+        *clear_at - now
     }
 
     pub fn loses_one(&self) -> bool {

@@ -91,6 +91,8 @@ impl Wheel {
                 *clear_at = now.max(*clear_at) + PIECE_TIME;
                 spent += if std::mem::take(&mut is_first) { *clear_at - now } else { PIECE_GAP };
                 *own_clear_at = now + spent;
+            } else {
+                spent += stage.queueing(member, datagram.len());
             }
             if must_arrive || !stage.loses_one() {
                 self.put(member, to.addr, spent, datagram);
