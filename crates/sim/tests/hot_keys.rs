@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use ringkeep_core::{Message, Tuning, Version, wire};
+use ringkeep_core::{Id, Message, Response, Tuning, Version, wire};
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
 #[test]
@@ -40,20 +40,82 @@ fn a_node_that_joins_after_the_word_costs_the_members_one_round_and_then_goes_by
     Ok(())
 }
 
+#[test]
+fn a_gateway_asks_a_hub_while_it_is_idle_and_is_its_own_once_it_is_busy() -> Checked {
+    let mut ring = ring_with_hubs()?;
+    let gateway = ring.world.add(Id(1), 71);
+    ring.world.machines[gateway].gateway = true;
+    ring.world.start(gateway);
+    ring.introduce(gateway);
+    ring.run_for(10 * SECOND)?;
+    make_hot(&mut ring)?;
+    // Of what only the gateway's gets bring: hubs' answers, and members' reports.
+    let counts = Arc::new([0, 0].map(AtomicUsize::new));
+    let (counted, is_told, is_report) = (counts.clone(), is!(Entry(Told { .. })), is!(Entry(Report(_))));
+    ring.world.screen([gateway], move |message| {
+        counted[0].fetch_add(is_told(message).into(), Relaxed);
+        counted[1].fetch_add(is_report(message).into(), Relaxed);
+        false
+    });
+    let mut load = |gets_at_once: usize| {
+        let mut tags = Vec::new();
+        for step in 0..1_000 {
+            let watched = tags.len();
+            ring.begin_get(step % 70, "k0");
+            tags.extend(
+                (0..gets_at_once * usize::from(step % 5 == 0)).map(|_| ring.begin_get(gateway, "k0")),
+            );
+            tags[watched..].iter().for_each(|tag| ring.watch(*tag));
+            ring.run_for(MS)?;
+        }
+        assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
+        ring.run_for(100 * MS)?;
+        Checked::Ok(counts.each_ref().map(|it| it.swap(0, Relaxed)))
+    };
+    let [_, [told_when_idle, _], _, [told, reports]] = [load(1)?, load(1)?, load(20)?, load(20)?];
+    // Its 4,000 gets share a few dozen reads of the members.
+    assert!(told_when_idle > 0 && told == 0 && reports < 1_000, "{told_when_idle} {told} {reports}");
+    let give_up = ring.world.now + 10 * SECOND;
+    for entry in 0..5 {
+        // Earlier reads of the key are under way, and a later get must not share one.
+        let put = ring.begin_write(entry, "k0", true);
+        ring.watch(put);
+        let written = loop {
+            ring.begin_get(gateway, "k0");
+            ring.run_for(MS)?;
+            if let Some(Ok(Response::Written(written))) = ring.take_watched(put) {
+                break written.version;
+            }
+            assert!(ring.world.now < give_up);
+        };
+        assert_eq!(ring.version(gateway, "k0")?, written);
+    }
+    Ok(())
+}
+
 /// A ring in which `k0` is hot, the one node that has not read it, and the key's version.
 fn ring_with_a_hot_key() -> Checked<(Ring, usize, Option<Version>)> {
+    let mut ring = ring_with_hubs()?;
+    let written = ring.version(0, "k0")?;
+    make_hot(&mut ring)?;
+    Ok((ring, 70, written))
+}
+
+fn ring_with_hubs() -> Checked<Ring> {
     let tuning = Tuning { crowded_ring_min: 1, ..Tuning::default() };
     let settings =
         Settings { tuning, table_capacity: 1_000, latency: Latency::Flat(80 * MS), ..Settings::default() };
     let mut ring = Ring::formed(1, settings, 0..71)?;
     ring.fill(1)?;
-    let written = ring.version(0, "k0")?;
+    Ok(ring)
+}
+
+fn make_hot(ring: &mut Ring) -> Checked {
     for entry in (0..70).cycle().take(2_000) {
         ring.begin_get(entry, "k0");
         ring.run_for(MS / 2)?;
     }
-    ring.run_for(2 * SECOND)?;
-    Ok((ring, 70, written))
+    ring.run_for(2 * SECOND)
 }
 
 /// Gets the hot key while the first message that passes a test is lost, and returns how long that took.

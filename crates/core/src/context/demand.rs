@@ -26,8 +26,13 @@ impl Demand {
         self.peaks[0] = self.peaks[0].max(in_hand);
     }
 
+    /// The most requests that were lately in hand.
+    pub fn peak(self) -> usize {
+        self.peaks[0].max(self.peaks[1])
+    }
+
     pub fn scale(self, least: usize) -> usize {
-        least * (1 + (self.peaks[0].max(self.peaks[1]) / REQUESTS_A_STEP).min(STEPS_MAX))
+        least * (1 + (self.peak() / REQUESTS_A_STEP).min(STEPS_MAX))
     }
 }
 

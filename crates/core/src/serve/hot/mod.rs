@@ -29,6 +29,8 @@ use crate::wire::{Read, Report, ToEntry};
 const HOT_KEYS_MAX: usize = 512;
 /// A get that ends when nobody has called its key hot for so long shows that it has cooled.
 const HEAT_LIFE: Duration = secs(20);
+/// In hand at once, which across an internet is about a thousand a second.
+const OWN_HUB_REQUESTS_MIN: usize = 128;
 
 /// What earlier gets have shown of a key.
 pub(super) struct Memory {
@@ -67,6 +69,13 @@ fn paced(tag: u64, id: Id, readers: usize) -> Read {
     Read { readers: Some(readers.clamp(1, u16::MAX.into()) as u16), ..Read::of_route(tag, id, false) }
 }
 
+/// A busy gateway has a hub's readers already, and is one address. Idle ones may be many, and would thin out the
+/// grants of every hub. Lanes are open only in a busy node.
+fn is_own_hub(env: &Env) -> bool {
+    let is_in_lane = env.cx.starts_left.is_some();
+    env.cx.config.gateway && (is_in_lane || env.cx.demand.peak() >= OWN_HUB_REQUESTS_MIN)
+}
+
 impl Gets {
     /// A get for `peers` goes to the members whatever the heat, or hubs could wait for each other.
     pub fn begin(
@@ -78,7 +87,7 @@ impl Gets {
         wants_value: bool,
     ) {
         let begin = if wants_value { Reads::begin } else { Reads::measure };
-        if peers > 0 || !has_hubs(env, id) {
+        if peers > 0 || is_own_hub(env) && self.hot.peek(&id).is_some() || !has_hubs(env, id) {
             let is_far = peers > 0 && Standing::of(env, id).is_remote();
             return begin(&mut self.reads, env, Read { is_far, ..paced(tag, id, peers) }, cached);
         }
