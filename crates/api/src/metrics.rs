@@ -8,8 +8,8 @@ use prometheus::{
     Opts, Registry, TextEncoder,
 };
 use ringkeep_core::{
-    Answer, Change, Failure, Kind, RangePhase, Reach, Request, RequestCounts, Response, Spending, Status,
-    Write,
+    Answer, Change, Failure, Hold, Kind, RangePhase, Reach, Request, RequestCounts, Response, Spending,
+    Status, Write,
 };
 use ringkeep_node::{Handle, Report};
 
@@ -157,6 +157,7 @@ impl Metrics {
         now.gauge("problems", "Matters that need a person; /v1/status names them.", problems as f64);
         now.gauge("client_buffer_bytes", "Bytes lent to large requests and replies.", buffered as f64);
         now.describe_process(report);
+        now.describe_delays(report);
         status.inspect(|status| now.describe_node(status));
         findings.inspect(|findings| now.describe_ring(findings));
         let families = [self.registry.gather(), now.0.gather()].concat();
@@ -233,6 +234,24 @@ impl Snapshot {
             ("peer_received_bytes_total", "Bytes received from peers.", traffic.bytes_received),
         ] {
             self.counter(name, help, value as f64);
+        }
+    }
+
+    fn describe_delays(&self, Report { rounds, delays, .. }: &Report) {
+        let [inbox, line] = [rounds.inbox_wait, delays.line_wait].map(|it| it.as_secs_f64());
+        for (name, help, value) in [
+            ("inbox_wait_seconds_total", "Requests' waits for the protocol's thread.", inbox),
+            ("rounds_total", "Rounds of the protocol's thread.", rounds.count as f64),
+            ("full_rounds_total", "Those that took all the requests that one may.", rounds.full as f64),
+            ("line_wait_seconds_total", "Requests' further waits until they began.", line),
+            ("hub_gets_total", "Gets of hot keys that went by another node.", delays.hub_gets as f64),
+        ] {
+            self.counter(name, help, value);
+        }
+        let holds = opts("line_holds_total", "Times that the next request could not begin.");
+        let holds = add(&self.0, IntCounterVec::new(holds, &["cause"]));
+        for (hold, cause) in Hold::ALL {
+            holds.with_label_values(&[cause]).inc_by(delays.holds[hold as usize]);
         }
     }
 

@@ -47,6 +47,6 @@ pub use handle::{Call, Command, Deadline, Handle, Inbox, LeaveError, OrderError}
 pub use moment::Moment;
 pub use placing::{Site, choose_site};
 pub use reply::{Mailbox, Reply};
-pub use report::{Report, Traffic};
+pub use report::{Report, Rounds, Traffic};
 pub use rest::rest_ports;
 pub use runner::Runner;

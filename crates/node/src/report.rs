@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use ringkeep_core::{Boot, HostCondition, Line, RelayStatus, RequestCounts, Status};
+use ringkeep_core::{Boot, Delays, HostCondition, Line, RelayStatus, RequestCounts, Status};
 
 /// How late the driver may be before it counts as stuck.
 const LATENESS_MAX: Duration = Duration::from_secs(3);
@@ -42,6 +42,8 @@ pub struct Report {
     /// Batches synced, and the time that took.
     pub syncs: u64,
     pub sync_time: Duration,
+    pub rounds: Rounds,
+    pub delays: Delays,
     pub traffic: Traffic,
     pub relaying: RelayStatus,
     /// How a hidden node could do without relays.
@@ -50,6 +52,16 @@ pub struct Report {
     pub problems: Vec<String>,
     /// The latest status seen, for when `Request::Inspect(None)` fails because the disk has.
     pub last_status: Option<Status>,
+}
+
+/// Totals of the protocol's thread since the current boot, as of the last round that took a request.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rounds {
+    pub count: u64,
+    /// Those that took as many requests as one may.
+    pub full: u64,
+    /// From when each request reached this machine until a round took it.
+    pub inbox_wait: Duration,
 }
 
 /// Totals between this node and its peers since the current boot.

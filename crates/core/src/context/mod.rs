@@ -35,7 +35,9 @@ use self::ring_clock::RingClock;
 use crate::context::config::Config;
 use crate::context::links::Links;
 use crate::context::pace::Pace;
-use crate::types::{Contact, Counters, Event, Id, Mark, Modes, Notice, Peer, Sender, Serials, Time, codec};
+use crate::types::{
+    Contact, Counters, Delays, Event, Id, Mark, Modes, Notice, Peer, Sender, Serials, Time, codec,
+};
 use crate::wire::{Class, Message, ToMember};
 
 const DIRECT_PATH_LIFE: Duration = Duration::from_secs(3);
@@ -59,6 +61,7 @@ pub(crate) struct Context {
     pub demand: Demand,
     pub ring_clock: RingClock,
     pub counters: Counters,
+    pub delays: Delays,
     pub activity: Activity,
     pub modes: Modes,
     pub events: VecDeque<Event>,
@@ -114,6 +117,7 @@ impl Context {
             signed_replicas,
             modes: Modes::default(),
             counters: Counters::default(),
+            delays: Delays::default(),
             activity: Activity::new(Pace::new(now).real_now()),
             events: VecDeque::new(),
             loopback: VecDeque::new(),

@@ -7,7 +7,7 @@ use crate::context::budget::NEIGHBOURS;
 use crate::context::uplink::Uplink;
 use crate::replica::leave::Departure;
 use crate::serve::Line;
-use crate::types::{Contact, Fitness, Peer, Stop};
+use crate::types::{Contact, Delays, Fitness, Peer, Stop};
 use crate::wire::ring::{Echo, OverlayMessage};
 use crate::wire::{Message, Packet, Transmit};
 
@@ -35,6 +35,10 @@ impl Node {
     /// For a driver that would refuse requests before they have cost it anything.
     pub fn waiting_line(&self) -> Line {
         self.lanes.line(self.entry.line(self.cx.pace.real_now()))
+    }
+
+    pub fn delays(&self) -> Delays {
+        self.cx.delays
     }
 
     /// About how many ranges the ring has, or zero while it takes no [bundles](crate::Request::Bundle).

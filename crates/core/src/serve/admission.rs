@@ -15,7 +15,7 @@ use crate::context::ring_clock::Due;
 use crate::serve::Env;
 use crate::serve::stuck::Stuck;
 use crate::serve::write::Target;
-use crate::types::{Failure, Id, Request, Ticket, ms};
+use crate::types::{Failure, Hold, Id, Request, Ticket, ms};
 use crate::wire::Class;
 
 /// The window holds what the ring finishes in this time and so many round trips.
@@ -312,6 +312,15 @@ impl Admission {
         ways.iter().sum::<Duration>() / ways.len().max(1) as u32
     }
 
+    /// By the time that slow answers had halved the window, a first flood would be seconds deep. A light load is
+    /// spared, as the few requests that meet a dead orderer would fill so narrow a window.
+    fn is_swamped(&self, env: &Env) -> bool {
+        let load = self.previous.in_flight + self.current.in_flight + self.queue.len();
+        2 * load > env.cx.config.tuning.admission_window
+            && env.cx.links.is_heavily_strained()
+            && env.cx.links.policy().meters_uplink
+    }
+
     fn window(&self, env: &Env) -> usize {
         let finished = self.previous.finished.max(self.current.finished) as u128;
         let links = &env.cx.links;
@@ -322,13 +331,7 @@ impl Admission {
         } else {
             finished * self.period.saturating_sub(PERIOD_SLACK).as_micros() / self.period.as_micros().max(1)
         };
-        // By the time that slow answers had halved it, a first flood would be seconds deep. A light load is
-        // spared, as the few requests that meet a dead orderer would fill so narrow a window.
-        let load = self.previous.in_flight + self.current.in_flight + self.queue.len();
-        let is_swamped = 2 * load > env.cx.config.tuning.admission_window
-            && env.cx.links.is_heavily_strained()
-            && env.cx.links.policy().meters_uplink;
-        let halvings = if is_swamped { HALVINGS_MAX } else { self.halvings };
+        let halvings = if self.is_swamped(env) { HALVINGS_MAX } else { self.halvings };
         // A few requests for each member crowd no ring, however slow its answers. Only a lane is kept from crowding itself.
         let unnoticed = env.cx.starts_left.map_or(0, |_| env.ring.listed_peer_count() / MEMBERS_A_PLACE);
         (env.cx.config.tuning.admission_window + unnoticed).div_ceil(1 << halvings) + earned as usize
@@ -338,6 +341,7 @@ impl Admission {
     pub fn poll(&mut self, env: &mut Env) -> Option<(Decision, Queued)> {
         let (first, now) = (self.queue.front()?, env.cx.pace.real_now());
         let (key, begin_by, len) = (first.key(), first.begin_by(), value_len(&first.request));
+        let arrived = first.arrived;
         self.keep_period(env);
         if now >= begin_by {
             return self.pop(Decision::Refuse(Failure::Overloaded));
@@ -349,18 +353,25 @@ impl Admission {
         }
         let uplink_wait = env.cx.budget.wait(Class::Request);
         let in_flight = self.previous.in_flight + self.current.in_flight;
-        if uplink_wait > UPLINK_WAIT_MAX
+        let hold = if uplink_wait > UPLINK_WAIT_MAX
             && in_flight >= env.cx.config.tuning.admission_window.div_ceil(1 << HALVINGS_MAX)
         {
             env.cx.wake_after(uplink_wait - UPLINK_WAIT_MAX);
-        } else if in_flight < self.window(env) && env.cx.starts_left != Some(0) {
+            Hold::Uplink
+        } else if in_flight >= self.window(env) {
+            if self.is_swamped(env) { Hold::Processor } else { Hold::Window }
+        } else if env.cx.starts_left == Some(0) {
+            Hold::Sending
+        } else {
+            env.cx.delays.line_wait += now - arrived;
             env.cx.starts_left = env.cx.starts_left.map(|left| left - 1);
             let answers_itself = env.cx.is_lone() && env.cx.links.usual_round_trip().is_zero();
             if env.cx.links.policy().meters_uplink && !answers_itself {
                 env.cx.budget.expect(REQUEST_LEN + len.min(UNPACED_LEN_MAX));
             }
             return self.start(env, key, Room::Window);
-        }
+        };
+        env.cx.delays.holds[hold as usize] += 1;
         env.cx.has_passed(self.period_ends.min(begin_by));
         self.is_blocked = true;
         None

@@ -100,6 +100,7 @@ impl Question {
             return Step::Alone;
         };
         self.ask(env, &hub.contact, None);
+        env.cx.delays.hub_gets += u64::from(self.tried.is_empty());
         self.tried.push(hub.id());
         let is_hasty = self.tried.len() <= HASTY_TRIES;
         self.asked_at = Some(now);
