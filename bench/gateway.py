@@ -5,7 +5,7 @@
     unshare --net bench/gateway.py resp:100000 http:68000
 
 One process plays all the members. Each step is PROTOCOL:RATE, and gets a line with the rate served,
-the waits in ms as p50/p99, and the gateway's CPU a request, in all and by thread.
+the waits in ms as p50/p99, the gateway's CPU a request, in all and by thread, and its mean waits in ms.
 
 A step of import:RECORDS runs that command instead, export:RECORDS then checks them all, and
 restore:RECORDS imports that export. bare:RECORDS does so without its manifest.
@@ -155,6 +155,13 @@ def show_waits(waits: Any) -> str:
     return f"gets {wait('gets')}, writes {wait('writes')}"
 
 
+def show_delays(before: dict[str, float], after: dict[str, float], requests: float) -> str:
+    grown = {name: it - before.get(name, 0) for name, it in after.items()}
+    inbox, line = (1000 * grown.get(f"{it}_wait_seconds_total", 0) / requests for it in ("inbox", "line"))
+    causes = [it.split('"')[1] for it, count in grown.items() if it.startswith("line_holds") and count]
+    return f"inbox {inbox:.1f}, line {line:.1f}, held by {'+'.join(causes) or 'nothing'}"
+
+
 def measure_command(name: str, records: int, is_last: bool) -> str:
     catalog, export = folder / "catalog.txt", folder / "export.jsonl"
     if name == "import":
@@ -207,11 +214,11 @@ def measure(protocol: str, rate: int, is_last: bool) -> str:
     at = int(time.time() + 1.5)
     began, ends = at + WARM_UP_SECONDS, at + WARM_UP_SECONDS + args.seconds
     load = begin_load(protocol, rate, at, ends - at)
-    first = read_at(began)
+    first, before = read_at(began), metrics()
     if args.perf and is_last:
         record = ["perf", "record", "-g", "-o", args.perf, "-p", node.pid, "sleep", args.seconds - 1]
         start(args.rig_cpus, *record, log="perf.log").wait()
-    last = read_at(ends - 0.1)
+    last, after = read_at(ends - 0.1), metrics()
     load.communicate()
 
     waits = waits_of(at, began, ends)
@@ -225,6 +232,7 @@ def measure(protocol: str, rate: int, is_last: bool) -> str:
     return (
         f"{protocol}:{rate} served {served:.0f}, {show_waits(waits)}, "
         f"{micros.total() / requests:.1f} us ({threads}), {mebibytes(node.pid, 'VmHWM'):.0f} MiB; "
+        f"{show_delays(before, after, requests)}; "
         f"out {each['datagrams_out']:.2f} of {each['bytes_out']:.0f} B, "
         f"in {each['datagrams_in']:.2f} of {each['bytes_in']:.0f} B, reads {each['reads']:.2f}, "
         f"dropped {last.socket_drops - first.socket_drops}, rig late {last.tally['late_ms']} ms, "

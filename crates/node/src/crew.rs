@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use ringkeep_core::{Packet, Sender, Serials, Shift, Transmit};
+use ringkeep_core::{Arrivals, Queries, Serials, Shift, Transmit, share_of};
 use ringkeep_net::{Hatch, Transport};
 
 /// With fewer, the ports and the driver need them all.
@@ -38,12 +38,28 @@ fn hatches() -> usize {
 
 pub enum Done {
     Shift(Shift),
-    Read(Vec<(Sender, Packet)>),
+    Read(Box<Arrivals>),
+}
+
+/// What one hatch is to send of a round's packets.
+struct Share {
+    transmits: Vec<Transmit>,
+    queries: Option<Arc<Queries>>,
+    /// Which of how many it is.
+    place: (usize, usize),
+}
+
+impl Share {
+    fn into_transmits(mut self) -> Vec<Transmit> {
+        let (share, shares) = self.place;
+        self.transmits.extend(self.queries.iter().flat_map(|it| it.transmits(share, shares)));
+        self.transmits
+    }
 }
 
 pub struct Crew {
     lanes: Vec<SyncSender<Shift>>,
-    hatches: Vec<SyncSender<Vec<Transmit>>>,
+    hatches: Vec<SyncSender<Share>>,
     unsent: Arc<AtomicUsize>,
     done: Receiver<Done>,
     /// Last, as they end once the channels have closed.
@@ -87,18 +103,19 @@ fn run_shifts(shifts: Receiver<Shift>, results: &SyncSender<Done>, driver: &Wake
 /// It never waits for the driver, which may be waiting for it.
 fn keep_hatch(
     mut hatch: Hatch,
-    (to_send, unsent): (Receiver<Vec<Transmit>>, &AtomicUsize),
+    (to_send, unsent): (Receiver<Share>, &AtomicUsize),
     results: &SyncSender<Done>,
     driver: &Waker,
 ) {
-    let (mut read_at, mut untaken) = (Instant::now(), None);
+    let (mut read_at, mut arrivals, mut untaken) = (Instant::now(), Arrivals::default(), None);
     loop {
         match to_send.recv_timeout(read_at.saturating_duration_since(Instant::now())) {
-            Ok(mut transmits) => {
+            Ok(share) => {
+                let mut transmits = share.into_transmits();
                 while transmits.len() < SENT_TOGETHER
                     && let Ok(more) = to_send.try_recv()
                 {
-                    transmits.extend(more);
+                    transmits.extend(more.into_transmits());
                 }
                 let count = transmits.len();
                 hatch.send(transmits);
@@ -114,8 +131,11 @@ fn keep_hatch(
             }
             read_at = now + READING_GAP;
             if untaken.is_none() {
-                let (packets, has_more) = hatch.read();
-                untaken = (!packets.is_empty()).then_some(Done::Read(packets));
+                let has_more = hatch.read(|from, packet| arrivals.push(from, packet));
+                if arrivals.packet_count() > 0 {
+                    let next = Arrivals::like(&arrivals);
+                    untaken = Some(Done::Read(std::mem::replace(&mut arrivals, next).into()));
+                }
                 read_at = if has_more { now } else { read_at };
             }
             match untaken.take().map(|read| results.try_send(read)) {
@@ -159,15 +179,17 @@ impl Crew {
     }
 
     /// One peer's packets keep their order.
-    pub fn send(&self, transmits: Vec<Transmit>) {
-        self.unsent.fetch_add(transmits.len(), Relaxed);
-        let room = 2 * transmits.len() / self.hatches.len();
-        let mut shares = Vec::from_iter(self.hatches.iter().map(|_| Vec::with_capacity(room)));
-        transmits
-            .into_iter()
-            .for_each(|it| shares[usize::from(it.to.key.0[20]) % self.hatches.len()].push(it));
-        for (hatch, share) in self.hatches.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
-            hatch.send(share).expect("a hatch outlives its queue");
+    pub fn send(&self, transmits: Vec<Transmit>, queries: Option<Queries>) {
+        let (count, queries) = (self.hatches.len(), queries.map(Arc::new));
+        self.unsent.fetch_add(transmits.len() + queries.as_ref().map_or(0, |it| it.packet_count()), Relaxed);
+        let mut shares = Vec::from_iter(self.hatches.iter().map(|_| Vec::new()));
+        transmits.into_iter().for_each(|it| shares[share_of(&it.to, count)].push(it));
+        for (place, (hatch, transmits)) in self.hatches.iter().zip(shares).enumerate() {
+            let queries = queries.clone().filter(|it| it.has_share(place, count));
+            if queries.is_some() || !transmits.is_empty() {
+                let share = Share { transmits, queries, place: (place, count) };
+                hatch.send(share).expect("a hatch outlives its queue");
+            }
         }
     }
 

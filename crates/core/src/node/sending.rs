@@ -47,6 +47,7 @@ impl Node {
     }
 
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {
+        let queries = self.poll_queries();
         self.trace.note_outbox(&self.cx);
         self.cx.uplink.note_taken();
         let crosses_uplink = self.cx.links.policy().meters_uplink;
@@ -66,7 +67,8 @@ impl Node {
         let (lineage, is_sound) = (self.replica.shown_lineage(), self.replica.disk().fault().is_none());
         let transmit = |((to, bulk), messages)| Transmit { to, bulk, packet: Packet { lineage, messages } };
         let ping = ping.map(|(to, ping)| ((to, false), vec![ping]));
-        self.cx.outbox.drain().chain(ping).filter(|_| is_sound).map(transmit).collect()
+        let others = self.cx.outbox.drain().chain(ping).filter(|_| is_sound).map(transmit);
+        others.chain(queries.iter().flat_map(|queries| queries.transmits(0, 1))).collect()
     }
 
     /// The nearest neighbours take turns, as they bring the news of a queue soonest.

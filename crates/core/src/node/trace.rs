@@ -65,19 +65,20 @@ impl Trace {
     }
 
     pub fn note_outbox(&mut self, cx: &Context) {
+        cx.outbox.iter().for_each(|((to, _), messages)| self.note_sent(cx, to, messages));
+    }
+
+    pub fn note_sent(&mut self, cx: &Context, to: &Contact, messages: &[Message]) {
         let Some(Followed { id, began, .. }) = self.followed else { return };
-        let after = cx.pace.real_now() - began;
-        for ((to, _), messages) in &cx.outbox {
-            let Some(what) = messages.iter().find_map(|message| step_for(message, id)) else { continue };
-            let has_room = self.steps.len() < STEPS_MAX;
-            match self.steps.iter_mut().find(|step| (step.after, step.what) == (after, what)) {
-                Some(step) => step.count += 1,
-                None if has_room => {
-                    let uplink_wait = cx.budget.wait(Class::Request);
-                    self.steps.push(Step { after, what, first: *to, count: 1, uplink_wait });
-                }
-                None => {}
+        let Some(what) = messages.iter().find_map(|message| step_for(message, id)) else { return };
+        let (after, has_room) = (cx.pace.real_now() - began, self.steps.len() < STEPS_MAX);
+        match self.steps.iter_mut().find(|step| (step.after, step.what) == (after, what)) {
+            Some(step) => step.count += 1,
+            None if has_room => {
+                let uplink_wait = cx.budget.wait(Class::Request);
+                self.steps.push(Step { after, what, first: *to, count: 1, uplink_wait });
             }
+            None => {}
         }
     }
 

@@ -120,8 +120,8 @@ impl Hatch {
         }
     }
 
-    /// Some of the packets in the socket, and whether it has more. All else goes to [`Transport::take_or_wake`].
-    pub fn read(&mut self) -> (Vec<(Sender, Packet)>, bool) {
+    /// Gives some of the packets in the socket, and returns whether it has more. All else goes to [`Transport::take_or_wake`].
+    pub fn read(&mut self, mut take: impl FnMut(Sender, Packet)) -> bool {
         let (shared, mut has_more) = (&self.transport.shared, false);
         self.packets.clear();
         for _ in 0..READ_TURNS_MAX {
@@ -172,8 +172,7 @@ impl Hatch {
             Frame::Packet(packet) => Some((from, packet)),
             Frame::Control(_) => None,
         };
-        let mut packets = Vec::with_capacity(self.packets.iter().len());
-        packets.extend(self.packets.iter().filter_map(decode));
-        (packets, has_more)
+        self.packets.iter().filter_map(decode).for_each(|(from, packet)| take(from, packet));
+        has_more
     }
 }

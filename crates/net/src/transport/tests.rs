@@ -173,7 +173,7 @@ async fn a_gateways_reader_hands_over_no_write_to_pass_on_before_its_senders_cre
     let (datagram, mut hatches) = (scene.seal(write.clone()), scene.node.hatches(1).unwrap());
     scene.socket.send_to(&datagram, scene.node.local_addr()).unwrap();
     while scene.node.traffic().datagrams_received == 0 {
-        assert_eq!(hatches[0].read().0, []);
+        hatches[0].read(|_, packet| panic!("{packet:?} was not held"));
     }
     let from = Sender { is_read_only: true, ..Sender::new(scene.caller.me, scene.boot) };
     assert_eq!(scene.show_credential(), [(from, packet(write))]);
@@ -188,7 +188,7 @@ async fn a_datagram_that_was_decrypted_ahead_is_still_refused_as_a_replay_or_a_f
         scene.socket.send_to(datagram, scene.node.local_addr()).unwrap();
         let mut count = 0;
         while scene.node.traffic().datagrams_received == before {
-            count += hatch.read().0.len();
+            hatch.read(|_, _| count += 1);
         }
         count
     };

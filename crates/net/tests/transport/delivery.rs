@@ -232,12 +232,8 @@ async fn a_gateways_reader_takes_few_long_datagrams_in_one_turn() {
     rustix::net::sockopt::set_socket_recv_buffer_size_force(ring.founder.socket(), 16 << 20).ok();
     let packet = Packet { lineage: None, messages: vec![message(700); 60] };
     node.hatches(1).unwrap()[0].send(vec![Transmit { to: ring.founder.contact(), packet, bulk: false }; 100]);
-    let len: usize = ring.founder.hatches(1).unwrap()[0]
-        .read()
-        .0
-        .iter()
-        .map(|(_, packet)| 700 * packet.messages.len())
-        .sum();
+    let mut len = 0;
+    ring.founder.hatches(1).unwrap()[0].read(|_, packet| len += 700 * packet.messages.len());
     assert!((1..1 << 20).contains(&len), "{len}");
 }
 
@@ -259,10 +255,11 @@ async fn hatches_share_the_port_and_deliver_each_datagram_once() {
         let (mut heard, began) = (Vec::new(), std::time::Instant::now());
         while heard.len() < nodes.len() && began.elapsed().as_secs() < 10 {
             for (hatch, count) in hatches.iter_mut().zip(&mut counts) {
-                let (packets, _) = hatch.read();
-                assert!(packets.iter().all(|(_, packet)| *packet == transmit.packet));
-                *count += packets.len();
-                heard.extend(packets.iter().map(|(from, _)| from.contact.key));
+                hatch.read(|from, packet| {
+                    assert_eq!(packet, transmit.packet);
+                    *count += 1;
+                    heard.push(from.contact.key);
+                });
             }
         }
         let mut sent = Vec::from_iter(nodes.iter().map(|node| node.contact().key));

@@ -179,7 +179,18 @@ fn the_first_request_of_a_gateway_that_has_heard_gets_no_old_answer_even_after_a
 /// As on an overloaded machine, all other word comes late. The survivor holds nothing of the range, and goes by its table.
 #[test]
 fn a_survivor_gives_no_old_value_as_the_cut_heals() -> Checked {
-    let mut exile = Exile::begin(1, settings())?;
+    ask_as_the_cut_heals(settings())
+}
+
+#[test]
+fn a_survivors_lanes_give_none_either() -> Checked {
+    let mut settings = settings();
+    (settings.tuning.lanes, settings.tuning.lanes_open_at) = (3, 0);
+    ask_as_the_cut_heals(settings)
+}
+
+fn ask_as_the_cut_heals(settings: Settings) -> Checked {
+    let mut exile = Exile::begin(1, settings)?;
     exile.recover()?;
     let ring = &mut exile.ring;
     ring.run_for(5 * SECOND)?;

@@ -244,6 +244,11 @@ impl Budget {
         }
     }
 
+    /// For a short message with a packet to itself. If it must wait, it is left to [`Budget::spend`].
+    pub fn pass_alone(&mut self, message: &Message, len: usize, crosses_uplink: bool) -> bool {
+        self.pass(message, HEADERS_LEN + len, false, crosses_uplink)
+    }
+
     /// Counts a message as sent, unless it must wait.
     fn pass(&mut self, message: &Message, len: usize, is_bulk: bool, crosses_uplink: bool) -> bool {
         let kind = if is_bulk && message.kind() != Kind::News { Kind::Copy } else { message.kind() };

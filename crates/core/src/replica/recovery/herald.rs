@@ -152,17 +152,33 @@ impl Herald {
         spans.into_iter().flat_map(|span| self.lore.caveats(span).take(PREFACE_WORDS_MAX))
     }
 
+    fn is_digest_due(&self, now: Time, to: Id) -> bool {
+        !self.lore.known.is_empty() && self.shown_at.get(&to).is_none_or(|at| now - *at >= SHOW_INTERVAL)
+    }
+
+    fn has_tidings(&self, cx: &Context) -> bool {
+        cx.config.requires_0_5 && (!self.lore.known.is_empty() || self.lore.has_unproven())
+    }
+
+    /// Whether [`Herald::add_tidings`] would do anything to a packet with only that message.
+    pub fn has_heads(&self, cx: &Context, to: &Contact, message: &Message) -> bool {
+        self.has_tidings(cx) && !self.due_heads(cx.now, to.id(), std::slice::from_ref(message)).is_empty()
+    }
+
     fn heads(&mut self, now: Time, to: Id, messages: &[Message]) -> Vec<Message> {
-        let is_due =
-            !self.lore.known.is_empty() && self.shown_at.get(&to).is_none_or(|at| now - *at >= SHOW_INTERVAL);
-        if is_due {
+        let heads = self.due_heads(now, to, messages);
+        if self.is_digest_due(now, to) {
             self.shown_at.insert(to, now);
         }
+        heads
+    }
+
+    fn due_heads(&self, now: Time, to: Id, messages: &[Message]) -> Vec<Message> {
         let caveats = BTreeSet::from_iter(messages.iter().flat_map(|it| self.caveats(it)));
         self.preface(now, to, messages)
             .into_iter()
             .chain((!caveats.is_empty()).then(|| Tidings::Caveat(Vec::from_iter(caveats)).into()))
-            .chain(is_due.then(|| Tidings::Digest(self.digest).into()))
+            .chain(self.is_digest_due(now, to).then(|| Tidings::Digest(self.digest).into()))
             .collect()
     }
 
@@ -184,7 +200,7 @@ impl Herald {
 
     /// For packets that are about to leave.
     pub fn add_tidings(&mut self, cx: &mut Context, ring: &Overlay) {
-        if !cx.config.requires_0_5 || self.lore.known.is_empty() && !self.lore.has_unproven() {
+        if !self.has_tidings(cx) {
             return;
         } else if self.lore.has_unproven() && !cx.config.requires_0_5_1 {
             self.withhold_requests(cx, ring);
