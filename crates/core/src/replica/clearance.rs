@@ -21,6 +21,8 @@ const TIMEOUT_MAX: Duration = secs(1);
 const RETRY_MAX: Duration = secs(8);
 /// Most rounds ask only the members that have yet to vouch for their roster, but those may be gone with it.
 const ROUNDS_PER_FULL_ROUND: u32 = 4;
+/// The same for rounds that are as far apart as they get.
+const SLOW_ROUNDS_PER_FULL_ROUND: u32 = 2;
 /// After this long on one range, the log says why the leave waits.
 const NOTICE_AFTER: Duration = secs(10);
 
@@ -174,7 +176,8 @@ impl Walk {
                 env.ring.suspect(env.cx, &asked.peer);
             }
         }
-        let roster = self.roster.as_ref().filter(|_| !self.rounds.is_multiple_of(ROUNDS_PER_FULL_ROUND));
+        let per_full = if patience < RETRY_MAX { ROUNDS_PER_FULL_ROUND } else { SLOW_ROUNDS_PER_FULL_ROUND };
+        let roster = self.roster.as_ref().filter(|_| !self.rounds.is_multiple_of(per_full));
         let is_needed = |asked: &&Asked| roster.is_none_or(|roster| asked.has_yet_to_vouch_for(roster));
         self.asked.iter().filter(is_needed).for_each(|asked| self.send_read(env, &asked.peer));
         self.ask_successors(env);

@@ -109,6 +109,24 @@ fn a_newcomer_does_not_leave_while_a_seal_that_names_it_waits_for_a_quorum() -> 
 }
 
 #[test]
+fn a_leave_that_has_long_waited_for_a_range_ends_soon_after_its_recovery() -> Checked {
+    for wait in [60, 68, 76, 84] {
+        let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+        ring.allow_loss();
+        (1..3).for_each(|m| ring.world.destroy(m));
+        let [leaver, ..] = [(); 3].map(|()| ring.join());
+        ring.run_for(10 * SECOND)?;
+        ring.world.leave(leaver);
+        ring.run_for(wait * SECOND)?;
+        assert!(ring.world.machines[leaver].is_leaving() && ring.recover(0, ringkeep_core::Span::ALL)?);
+        let recovered_at = ring.world.now;
+        ring.wait(|ring| ring.world.machines[leaver].fate == Fate::Left)?;
+        assert!(ring.world.now - recovered_at < 25 * SECOND, "{} ms", (ring.world.now - recovered_at) / MS);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_leaver_that_a_stuck_seal_holds_back_waits_on_the_ring() -> Checked {
     let mut held_back = 0;
     for delay in (0..200).step_by(10) {
