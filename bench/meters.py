@@ -2,6 +2,7 @@
 
 import math
 import re
+import resource
 from collections import Counter
 from pathlib import Path
 
@@ -13,6 +14,16 @@ def thread_times(pid: int) -> Counter[str]:
         name = re.sub(r"[-\d]+$", "", (task / "comm").read_text().strip())
         times[name] += int((task / "schedstat").read_text().split()[0]) // 1000
     return times
+
+
+def children_time() -> float:
+    """In microseconds, of those that have ended."""
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return 1e6 * (usage.ru_utime + usage.ru_stime)
+
+
+def peak_mib(pid: int) -> int:
+    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) >> 10
 
 
 def middle_rate(progress: list[tuple[float, int]], records: int) -> float:
