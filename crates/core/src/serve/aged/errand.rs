@@ -275,7 +275,7 @@ impl Errand {
     fn is_too_late(&self, env: &Env, copy: &Inflow) -> bool {
         let outlook = Outlook::of(env, once(copy), once(copy));
         outlook
-            .is_some_and(|outlook| self.waiters.iter().any(|it| outlook.is_hopeless(env, it.client.deadline)))
+            .is_some_and(|outlook| self.waiters.iter().any(|it| outlook.may_be_late(env, it.client.deadline)))
     }
 
     pub fn race(&mut self, env: &Env) {

@@ -25,6 +25,8 @@ const STALL: Duration = ms(500);
 const READING_AGE_MAX: Duration = ms(50);
 /// A port gives up at the deadline by a timer of its own, which knows no cause. A refusal comes this much sooner.
 const REFUSAL_LEAD: Duration = ms(500);
+/// A flow pauses now and then, so it takes up to this many times as long as at its best rate.
+const PAUSES: f64 = 1.1;
 
 /// Whether the transport would show a record of that length as it arrives.
 pub(super) fn shows(env: &Env, len: usize) -> bool {
@@ -55,6 +57,8 @@ pub(super) struct Outlook {
     pub time_left: Option<Duration>,
     /// What one copy would take with the line to itself.
     pub time_alone: Duration,
+    /// Until two have been sending, the slow line may be the source's own.
+    has_two_sources: bool,
 }
 
 impl Outlook {
@@ -64,20 +68,24 @@ impl Outlook {
         own: impl Iterator<Item = &'a Inflow>,
         others: impl Iterator<Item = &'a Inflow>,
     ) -> Option<Outlook> {
-        let measured = others.filter(|it| it.age >= MEASURED_AFTER && is_moving(env, it));
+        let moving = Vec::from_iter(others.filter(|it| is_moving(env, it)));
+        let measured = moving.iter().copied().filter(|it| it.age >= MEASURED_AFTER);
         let time_alone = measured.map(Inflow::time_alone).min()? + env.cx.links.usual_round_trip();
-        Some(Outlook { time_left: own.map(Inflow::time_left).min(), time_alone })
+        let mut steady = moving.iter().filter(|it| it.silence < STALL && STALL <= it.age).map(|it| it.from);
+        let has_two_sources = steady.next().is_some_and(|one| steady.any(|other| other != one));
+        Some(Outlook { time_left: own.map(Inflow::time_left).min(), time_alone, has_two_sources })
     }
 
-    /// Whether its copies will plainly be late, so that another can do them no harm.
-    pub fn is_hopeless(&self, env: &Env, deadline: RealTime) -> bool {
-        self.time_left.is_some_and(|left| env.cx.pace.real_now() + left * 4 / 5 > deadline)
+    /// Whether its copies may be late. Another would share this node's line with them, so it is not asked for sooner.
+    pub fn may_be_late(&self, env: &Env, deadline: RealTime) -> bool {
+        self.time_left.is_some_and(|left| env.cx.pace.real_now() + left.mul_f64(PAUSES) > deadline)
     }
 
     /// Whether to refuse a client now, as it would fare no better with all its `allowed` time and an idle line.
     pub fn is_too_slow(&self, env: &Env, allowed: Duration, deadline: RealTime) -> bool {
         let now = env.cx.pace.real_now();
-        self.time_alone > allowed
+        self.has_two_sources
+            && self.time_alone.mul_f64(PAUSES) > allowed
             && now + REFUSAL_LEAD >= deadline
             && self.time_left.is_none_or(|left| now + left > deadline)
     }

@@ -12,11 +12,11 @@ use crate::wire::{Content, Message, Report, ToEntry, ToMember};
 const MIB: usize = 1 << 20;
 const STEP: Duration = ms(10);
 
-struct Scene {
+struct Scene<'a> {
     /// In kB/s.
     downlink: usize,
     /// That of the nth source, so long after the request.
-    uplink: fn(usize, Duration) -> usize,
+    uplink: &'a dyn Fn(usize, Duration) -> usize,
     /// Until the first report can get past the value.
     queue: Duration,
     /// What the request has spent of its 10 s before it reaches the core.
@@ -24,9 +24,9 @@ struct Scene {
 }
 
 const PLAIN: Scene =
-    Scene { downlink: 200, uplink: |_, _| 2000, queue: Duration::ZERO, waited: Duration::ZERO };
+    Scene { downlink: 200, uplink: &|_, _| 2000, queue: Duration::ZERO, waited: Duration::ZERO };
 
-impl Scene {
+impl Scene<'_> {
     /// The answer, the second in which it came, and how many copies were sent.
     fn play(self) -> (Result<(), Failure>, u64, usize) {
         let (mut bench, mut entry) = (Bench::new(), Entry::default());
@@ -95,14 +95,41 @@ fn a_copy_that_will_be_in_time_is_the_only_one() {
 
 #[test]
 fn a_source_that_dies_is_replaced_within_about_a_second() {
-    let uplink = |nth, time| if nth == 0 && time > ms(200) { 0 } else { 2000 };
+    let uplink = &|nth, time| if nth == 0 && time > ms(200) { 0 } else { 2000 };
     assert_eq!(Scene { downlink: 2000, uplink, ..PLAIN }.play(), (Ok(()), 1, 2));
 }
 
 #[test]
 fn slow_sources_are_replaced_while_that_brings_more_speed() {
-    let uplink = |nth, _| if nth < 2 { 30 } else { 2000 };
+    let uplink = &|nth, _| if nth < 2 { 30 } else { 2000 };
     assert_eq!(Scene { downlink: 2000, uplink, ..PLAIN }.play(), (Ok(()), 2, 3));
+}
+
+#[test]
+fn one_slow_source_fails_no_get_however_nearly_it_is_in_time() {
+    for rate in 80..130 {
+        // It loses a twentieth of each second.
+        let slow = |time: Duration| if time.subsec_millis() < 950 { rate } else { 0 };
+        let uplink = &|nth, time| if nth == 0 { slow(time) } else { 200 };
+        assert_eq!(Scene { downlink: 2000, uplink, ..PLAIN }.play().0, Ok(()), "{rate} kB/s");
+    }
+}
+
+#[test]
+fn a_line_is_not_blamed_while_only_one_source_has_sent() {
+    let uplink = &|nth, _| if nth == 0 { 80 } else { 0 };
+    assert_eq!(Scene { downlink: 2000, uplink, ..PLAIN }.play().0, Err(Failure::Unavailable));
+}
+
+#[test]
+fn a_slow_line_is_served_or_named_and_never_told_to_try_again() {
+    for downlink in 80..130 {
+        let answer = Scene { downlink, ..PLAIN }.play().0;
+        assert!(
+            answer.is_ok() || answer == Err(Failure::SlowLine) && downlink < 118,
+            "{downlink} kB/s: {answer:?}"
+        );
+    }
 }
 
 #[test]
@@ -112,7 +139,7 @@ fn a_line_that_is_too_slow_is_named_before_the_ports_timer_rings() {
 
 #[test]
 fn a_line_is_not_blamed_for_dead_sources_or_for_a_late_start() {
-    let uplink = |_, time| if time > secs(2) { 0 } else { 80 };
+    let uplink = &|_, time| if time > secs(2) { 0 } else { 80 };
     assert_eq!(Scene { uplink, ..PLAIN }.play().0, Err(Failure::Unavailable));
     assert_eq!(Scene { waited: secs(7), ..PLAIN }.play().0, Err(Failure::Unavailable));
 }
