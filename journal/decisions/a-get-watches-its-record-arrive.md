@@ -1,5 +1,7 @@
 # A get watches its record arrive
 
+> Superseded in part by [One member's slow uplink failed long gets](../bugs/one-slow-member-failed-long-gets.md).
+
 **Problem.** A get could not tell a long record that was on its way from one that was lost. So it [asked for more copies](../bugs/a-long-get-was-sent-six-times.md), and then [blamed the replicas](../bugs/a-slow-line-was-told-to-try-again.md).
 
 **Design.** The receiver of flows already holds each unfinished message. It now reports those of 32 KiB or more with its reading of the uplink, and [a get goes by them](../../docs/internals/overload.md#long-values). No message changes.
