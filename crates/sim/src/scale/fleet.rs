@@ -29,6 +29,7 @@ const REQUESTS_PER_NODE_S: f64 = 3.4;
 const KEYS_PER_NODE: u64 = 250;
 const RECORDS_PER_NODE: u32 = 50;
 const GATEWAY_MBIT_S: f64 = 1000.0;
+const SLOWNESS: Micros = 500 * MS;
 const CATCHING_UP_MAX: Micros = 30 * SECOND;
 const GATEWAY_JOIN_MAX: Micros = 60 * SECOND;
 
@@ -48,7 +49,10 @@ pub(super) struct Fleet {
     progress: Option<Progress>,
     /// Whether each shard is one host.
     shares_hosts: bool,
-    slow_share: f32,
+    /// Of nodes that rough churn slows, and of pairs that it deafens.
+    troubled_share: f32,
+    slow: Vec<Place>,
+    is_troubled: bool,
     hidden_share: f64,
 }
 
@@ -74,12 +78,16 @@ impl Fleet {
         let count = options.hosts.unwrap_or(count);
         let troubled = if options.churn == super::Churn::Rough { 0.01 } else { 0.0 };
         let loss = if options.flat.is_some() { 0.0 } else { wan.loss_percent as f32 / 100.0 };
+        // The first hosts are all of one region, if hosts have regions.
+        let spacing = if options.regional_hosts { (count / options.weak_hosts.max(1)).max(1) } else { 1 };
+        let is_weak = |number: u32| number % spacing == spacing - 1 && number / spacing < options.weak_hosts;
         let shards = (0..count).map(|number| {
             let mut world = World::new(rng.u64(..), settings.clone());
             (world.shard, world.shards, world.ledger) = (number, count, None);
-            world.noise = Noise { loss, deaf_pairs: troubled, ..Noise::default() };
-            world.processors =
-                options.cores.map(|cores| Processors::new(cores, number < options.weak_hosts, &mut rng));
+            let middle = (f64::from(number) + 0.5) / f64::from(count);
+            world.region = options.regional_hosts.then(|| wan.region(middle));
+            world.noise = Noise { loss, ..Noise::default() };
+            world.processors = options.cores.map(|cores| Processors::new(cores, is_weak(number), &mut rng));
             if let Some(processors) = &mut world.processors {
                 processors.stall_at = (count - number <= options.stalling_hosts).then_some(0);
             }
@@ -96,7 +104,9 @@ impl Fleet {
             stride: if count == 1 { stride.max(STRIDE_MIN) } else { stride.max(1) },
             progress: options.progress.then(Progress::default),
             shares_hosts: options.hosts.is_some(),
-            slow_share: troubled,
+            troubled_share: troubled,
+            slow: Vec::new(),
+            is_troubled: false,
             hidden_share: options.hidden,
         }
     }
@@ -121,7 +131,10 @@ impl Fleet {
         let machine = world.add(id, host);
         if let Some(uplink) = &mut world.machines[machine].uplink {
             uplink.mbit_s = world.settings.wan.uplink(self.rng.f64());
-            uplink.delay = if self.rng.f32() < self.slow_share { 500 * MS } else { 0 };
+            if self.rng.f32() < self.troubled_share {
+                self.slow.push(Place { shard, machine });
+                uplink.delay = if self.is_troubled { SLOWNESS } else { 0 };
+            }
         }
         // The first are open, so that even a small ring has relays.
         if self.hidden_share > 0.0 && self.places.len() > RELAYS && self.rng.f64() < self.hidden_share {
@@ -214,11 +227,15 @@ impl Fleet {
         }
     }
 
-    /// Ends the delays and the deaf pairs of rough churn.
-    pub fn mend_lines(&mut self) {
+    /// Begins or ends the delays and the deaf pairs of rough churn.
+    pub fn set_troubles(&mut self, are_on: bool) {
+        self.is_troubled = are_on;
         for Shard { world, .. } in &mut self.shards {
-            world.noise.deaf_pairs = 0.0;
-            world.machines.iter_mut().flat_map(|machine| &mut machine.uplink).for_each(|it| it.delay = 0);
+            world.noise.deaf_pairs = if are_on { self.troubled_share } else { 0.0 };
+        }
+        for Place { shard, machine } in &self.slow {
+            let uplink = &mut self.shards[*shard].world.machines[*machine].uplink;
+            uplink.iter_mut().for_each(|it| it.delay = if are_on { SLOWNESS } else { 0 });
         }
     }
 

@@ -79,6 +79,9 @@ pub struct Options {
     pub records: Option<u32>,
     #[arg(long, value_enum, default_value_t = Churn::Steady)]
     pub churn: Churn,
+    /// Let rough churn's slow nodes and deaf pairs begin with the measured time, as under the load tool
+    #[arg(long)]
+    pub sudden: bool,
     /// Regions, their shares and their round trips, in the format of wan.json [default: that file]
     #[arg(long, value_name = "FILE", conflicts_with = "flat")]
     pub network: Option<PathBuf>,
@@ -124,6 +127,9 @@ pub struct Options {
     /// Spread the nodes over this many hosts [default: a host for each node]
     #[arg(long, value_parser = value_parser!(u32).range(8..=1_000))]
     pub hosts: Option<u32>,
+    /// Put all of a host's nodes in one region, as on rented machines
+    #[arg(long, requires = "hosts")]
+    pub regional_hosts: bool,
     /// The cores that each host's nodes share [default: work takes no time]
     #[arg(long, requires = "hosts", value_parser = value_parser!(u64).range(1..=64))]
     pub cores: Option<u64>,
@@ -238,6 +244,9 @@ pub fn measure(options: &Options) -> Checked<Report> {
     let mut fleet = start::converged(options, &Arc::new(wan));
     let ages = options.max_age.map(|it| (std::time::Duration::from_secs(it), options.aged_share));
     fleet.shards.iter_mut().for_each(|shard| shard.ages = ages);
+    // All nodes start at one instant, which would leave crowded hosts behind for the whole run.
+    let hosts = Vec::from_iter(fleet.shards.iter_mut().map(|shard| shard.world.processors.take()));
+    fleet.set_troubles(!options.sudden);
     fleet.run_for(3 * SECOND)?;
     fleet.start_followers(options.followers)?;
     fleet.open_gateways(options.gateways)?;
@@ -248,8 +257,10 @@ pub fn measure(options: &Options) -> Checked<Report> {
         let until = fleet.now() + SECOND;
         churner.run_until(&mut fleet, until)?;
     }
+    fleet.shards.iter_mut().zip(hosts).for_each(|(shard, host)| shard.world.processors = host);
     fleet.set_load(options, 1.0);
     churner.run_until(&mut fleet, began)?;
+    fleet.set_troubles(true);
     let before = fleet.totals();
     let (mut windows, mut stages) = (Vec::new(), Vec::new());
     while fleet.now() < began + length {
@@ -269,7 +280,7 @@ pub fn measure(options: &Options) -> Checked<Report> {
         fleet.drain()?;
         fleet.set_cut(0, &[]);
     }
-    fleet.mend_lines();
+    fleet.set_troubles(false);
     let recovery = mend(&mut fleet)?;
     let hops = count_hops(&mut fleet)?;
     let followers = fleet.stop_followers()?;

@@ -8,7 +8,7 @@ use super::shard::{CUT_OFF, Shard};
 use crate::world::Census;
 use crate::{MS, Micros, SECOND};
 
-const KINDS_SHOWN: usize = 24;
+const KINDS_SHOWN: usize = 32;
 /// Of each shard. In a storm of joins, ranges pile up on the oldest.
 const FIRST_NODES: usize = 8;
 
@@ -94,7 +94,7 @@ fn describe(tallies: &[&Tally]) -> String {
         format!("{kind} {:.1} ({:.0} B)", *count as f64 / nodes, *bytes as f64 / nodes)
     });
     format!(
-        "{} answers, {} failed, {} slow; {}% busy, waits {} ms; {} known; at most {} ranges; {:.0} packets a node: {}",
+        "{} answers, {} failed, {} slow; {}% busy, waits {} ms; {} known; at most {} ranges; {:.0} turns and {:.0} packets a node: {}",
         sum(|tally| tally.answered),
         sum(|tally| tally.failed),
         sum(|tally| tally.slow),
@@ -102,6 +102,7 @@ fn describe(tallies: &[&Tally]) -> String {
         sum(|tally| tally.wait as usize) / tallies.len() / MS as usize,
         sum(|tally| tally.known_peers) / tallies.len(),
         tallies.iter().map(|tally| tally.most_ranges).max().unwrap_or(0),
+        sum(|tally| tally.census.turns as usize) as f64 / nodes,
         sum(|tally| tally.census.packets as usize) as f64 / nodes,
         kinds.collect::<Vec<_>>().join(", ")
     )

@@ -34,6 +34,8 @@ pub struct Report {
     pub age_ms: Option<Spread>,
     pub writes: Waits,
     pub failed_or_over_1_s_percent: f64,
+    /// The same outside a cut, in its first 10 s.
+    pub at_first_percent: Option<f64>,
     /// Of the requests that entered outside a cut, from 10 s into it until a deadline before it heals.
     /// A blow to the hottest key counts as a cut.
     pub served_percent: Option<f64>,
@@ -273,6 +275,8 @@ impl Report {
             cut_off_gets: is_cut.then(|| Waits::of(&Vec::from_iter(&history.records), is_cut_off)),
             writes: Waits::of(&writes, |_| true),
             failed_or_over_1_s_percent: all.failed_or_over_1_s_percent(),
+            at_first_percent: is_cut
+                .then(|| Waits::of(&load, |record| record.sent < cut.start).failed_or_over_1_s_percent()),
             served_percent: (during_cut.count > 0)
                 .then(|| 100.0 * (during_cut.count - during_cut.failed) as f64 / during_cut.count as f64),
             gets_during_cut: is_cut.then(|| Waits::of(&gets, |get| cut.contains(&get.sent))),

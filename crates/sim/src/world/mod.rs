@@ -178,6 +178,8 @@ pub struct World {
     pub(crate) processors: Option<Processors>,
     /// Of the nodes that are not cut off, and of those that are.
     pub(crate) census: Option<[Census; 2]>,
+    /// Of all its machines, if they share one.
+    pub(crate) region: Option<usize>,
     /// Packets for the other worlds, and when they arrive.
     pub(crate) outbound: Vec<(Micros, Flight)>,
     pub(crate) snared: Vec<Snared>,
@@ -224,6 +226,7 @@ impl World {
             regions_cut_off: Vec::new(),
             processors: None,
             census: None,
+            region: None,
             outbound: Vec::new(),
             snared: Vec::new(),
             snares: Vec::new(),
@@ -259,7 +262,7 @@ impl World {
 
     pub fn new_address(&mut self) -> SocketAddr {
         self.addresses_drawn += 1;
-        let region = self.settings.wan.region(self.rng.f64());
+        let region = self.region.unwrap_or_else(|| self.settings.wan.region(self.rng.f64()));
         self.address(self.addresses_drawn * self.shards + self.shard, region)
     }
 

@@ -106,6 +106,8 @@ impl World {
             *busy += processors.wait;
             process.node.set_strain(meter.note_round(now, inputs.len() > 1, || Duration::from_micros(*busy)));
         }
+        let is_cut_off = self.is_cut_off(self.machines[m].contact.addr);
+        self.census.iter_mut().for_each(|sides| sides[usize::from(is_cut_off)].turns += 1);
         let received = inputs.iter().map(datagrams_in).sum::<u64>();
         // As the real driver does, it looks at the clock last.
         inputs.sort_by_key(|input| matches!(input, Input::Timer));
