@@ -1,5 +1,6 @@
 //! The records of nodes that have gone lately. Most come back, and then a few bytes say so.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,8 @@ const WRITTEN_OFF_MAX: usize = 32;
 #[derive(Clone)]
 pub(super) struct Absence {
     pub peer: Peer,
+    /// The first bytes of its ID, so that a search need not read each record that it passes.
+    mark: u32,
     pub since: Time,
     /// That, or when its last word of the time lapses.
     pub apart_from: Time,
@@ -27,9 +30,20 @@ pub(super) struct Absence {
     pub has_left: bool,
 }
 
+fn mark_of(id: Id) -> u32 {
+    (id.0 >> (u128::BITS - u32::BITS)) as u32
+}
+
 impl Absence {
     fn new(peer: Peer, since: Time) -> Absence {
-        Absence { peer, since, apart_from: since, has_departed: false, has_left: false }
+        Absence {
+            mark: mark_of(peer.id()),
+            peer,
+            since,
+            apart_from: since,
+            has_departed: false,
+            has_left: false,
+        }
     }
 
     /// Earlier releases never say that they have left. Those that go while closed mostly have.
@@ -75,7 +89,8 @@ impl Absent {
 
     fn search(&self, id: Id) -> (usize, Result<usize, usize>) {
         let shard = usize::from(shard_of(id));
-        (shard, self.shards[shard].binary_search_by_key(&id, |absence| absence.peer.id()))
+        let order = |it: &Absence| it.mark.cmp(&mark_of(id)).then_with(|| it.peer.id().cmp(&id));
+        (shard, self.shards[shard].binary_search_by(order))
     }
 
     pub fn get(&self, id: Id) -> Option<&Absence> {
@@ -86,7 +101,11 @@ impl Absent {
     pub fn within(&self, span: Span) -> impl Iterator<Item = &Absence> {
         let (shard, Ok(start) | Err(start)) = self.search(span.first);
         let shards = &self.shards[shard..=usize::from(shard_of(span.last))];
-        shards.iter().flatten().skip(start).take_while(move |absence| absence.peer.id() <= span.last)
+        let is_within = move |it: &&Absence| match it.mark.cmp(&mark_of(span.last)) {
+            Ordering::Equal => it.peer.id() <= span.last,
+            order => order.is_lt(),
+        };
+        shards[0][start..].iter().chain(shards[1..].iter().flatten()).take_while(is_within)
     }
 
     pub fn add(&mut self, peer: Peer, since: Time) {

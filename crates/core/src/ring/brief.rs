@@ -44,7 +44,6 @@ impl Brief {
 
     /// The news that it stands for, if the table holds the record, listed or absent.
     pub(super) fn spell_out(self, table: &Table) -> Option<News> {
-        let absent = table.absent.within(self.span()).map(|absence| &absence.peer);
         let read_with = |held: &Peer| {
             let step = ((self.0 >> CHECK_BITS) as u8).wrapping_sub(held.incarnation as u8) as i8;
             let incarnation = held.incarnation.wrapping_add_signed(step.into());
@@ -54,7 +53,9 @@ impl Brief {
                 false => News::Dead { id: held.id(), incarnation, departed: false, has_left: None },
             }
         };
-        table.within(self.span()).flatten().chain(absent).map(read_with).find(|news| Brief::of(news) == self)
+        let fit = |held: &Peer| Some(read_with(held)).filter(|news| Brief::of(news) == self);
+        let listed = table.within(self.span()).flatten().find_map(fit);
+        listed.or_else(|| table.absent.within(self.span()).find_map(|absence| fit(&absence.peer)))
     }
 }
 

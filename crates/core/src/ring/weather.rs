@@ -122,9 +122,18 @@ impl Weather {
     /// When a sound range may move, whose place last changed at that time. A region's return moves nearly every range,
     /// and is as much work as several seconds of requests. A range may see it begin before the table does.
     pub fn turn_of(&self, range: Id, changed: Time) -> Option<Time> {
-        let least = TURN_MAX.min(TURN_PER_NODE * self.size() as u32);
-        let turn = self.reunion_began + least + least * u32::from(range.0 as u8) / 128;
+        let least = self.turns_time() / 2;
+        let turn = self.reunion_began + least + self.wait_for_turn(range);
         self.had_outage_lately().then_some(turn.max(changed + least / 3))
+    }
+
+    /// Work that nearly every range has to do at once is spread over so long.
+    pub fn turns_time(&self) -> Duration {
+        2 * TURN_MAX.min(TURN_PER_NODE * self.size() as u32 * if crate::x(99) { 3 } else { 1 })
+    }
+
+    pub fn wait_for_turn(&self, range: Id) -> Duration {
+        self.turns_time() * u32::from(range.0 as u8) / 256
     }
 
     /// Whether one is under way, or nodes that have just come back may yet take their seats again.

@@ -412,11 +412,11 @@ impl Orderer {
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {
-        for Trouble { id, ballot, sent_at, is_chosen, is_given_up } in self.requests.pursue(env) {
+        for Trouble { id, ballot, sent_at, votes, is_chosen, is_given_up } in self.requests.pursue(env) {
             let Some(claim) = claim_at(&mut self.claims, id).filter(|it| it.ballot == ballot) else {
                 continue;
             };
-            claim.owe_pass(sent_at);
+            claim.note_missed_write(env, votes, sent_at);
             match (is_chosen, is_given_up) {
                 (true, _) => {}
                 // The tip can be neither taken back nor relied on, so a new ballot must settle it.

@@ -124,6 +124,7 @@ pub(super) struct Trouble {
     pub id: Id,
     pub ballot: Ballot,
     pub sent_at: Time,
+    pub votes: Votes,
     pub is_chosen: bool,
     pub is_given_up: bool,
 }
@@ -538,6 +539,7 @@ impl Proposals {
                     id: write.accept.id,
                     ballot: write.accept.order.ballot,
                     sent_at: write.sent_at,
+                    votes: write.votes,
                     is_chosen: write.is_chosen(),
                     is_given_up,
                 });

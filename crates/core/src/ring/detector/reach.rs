@@ -15,6 +15,8 @@ const LEAD_WHEN_CUT_OFF: i32 = -12;
 const SAMPLES: usize = 16;
 const SAMPLES_WHEN_CUT_OFF: usize = 3;
 const ROUND_MIN: Duration = ms(500);
+/// A round that nobody has answered lasts so long. This node's own line may have turned slow.
+const UNANSWERED_ROUND: Duration = secs(1);
 const SURE_TIME: Duration = secs(1);
 /// After so long the rest of the ring is taken to be lost for good. Waiting spares news, whose cost grows with the ring.
 const WAIT_PER_NODE: Duration = ms(100);
@@ -36,6 +38,7 @@ struct Poll {
     awaited: Vec<Id>,
     due: Time,
     asked_at: Time,
+    has_answer: bool,
 }
 
 impl Reach {
@@ -44,11 +47,23 @@ impl Reach {
         let is_sure = !view.is_ring_large(cx) || view.weather.is_cut_off || since < self.sure_until;
         if !is_sure && self.poll.is_none() {
             let (now, awaited) = (cx.now, Vec::new());
-            self.poll =
-                Some(Poll { began: now, lead: 0, was_behind: false, awaited, due: now, asked_at: now });
+            self.poll = Some(Poll {
+                began: now,
+                lead: 0,
+                was_behind: false,
+                awaited,
+                due: now,
+                asked_at: now,
+                has_answer: false,
+            });
             view.signals.wake_at(cx.now);
         }
         is_sure
+    }
+
+    /// Whether a poll has lately found this node on the larger side. Silences are then likely of the same cut.
+    pub fn was_sure_lately(&self, now: Time) -> bool {
+        crate::x(13) && self.sure_until > Time(0) && now < self.sure_until + secs(5)
     }
 
     pub fn next_timer(&self) -> Time {
@@ -56,7 +71,7 @@ impl Reach {
     }
 
     /// Says whether a cut may just have healed.
-    pub fn note_answer(&mut self, cx: &mut Context, view: &mut View, from: Id) -> bool {
+    pub fn note_answer(&mut self, cx: &mut Context, view: &mut View, from: Id, lag: Duration) -> bool {
         let Some(poll) = &mut self.poll else { return false };
         let answers = poll.awaited.extract_if(.., |id| *id == from).count();
         poll.lead += answers as i32;
@@ -68,6 +83,15 @@ impl Reach {
                 view.signals.raise(Signal::CalledDead(cx.me.incarnation));
             }
             return was_behind;
+        }
+        if crate::x(0)
+            && answers > 0
+            && !std::mem::replace(&mut poll.has_answer, true)
+            && !view.weather.is_cut_off
+        {
+            // Whatever has held this answer up holds the rest up too.
+            poll.due = (poll.asked_at + ROUND_MIN).max(cx.now + cx.links.stranger_timeout() + lag);
+            view.signals.wake_at(poll.due);
         }
         if poll.awaited.is_empty() {
             // The end of a cut is then known in a few round trips.
@@ -109,10 +133,17 @@ impl Reach {
             false if view.weather.is_cut_off => {
                 (SAMPLES.min((LEAD_TO_BE_SURE + 1 - poll.lead).max(1) as usize), ROUND_MIN)
             }
-            false => (SAMPLES, ROUND_MIN),
+            false => (
+                if crate::x(1) {
+                    SAMPLES.min(2 * (LEAD_TO_BE_SURE + 1 - poll.lead).max(1) as usize)
+                } else {
+                    SAMPLES
+                },
+                if crate::x(0) { UNANSWERED_ROUND } else { ROUND_MIN },
+            ),
         };
         poll.due = cx.now + least_gap.max(cx.links.stranger_timeout() + lag);
-        poll.asked_at = cx.now;
+        (poll.asked_at, poll.has_answer) = (cx.now, false);
         for _ in 0..count {
             match view.table.random(&mut cx.rng).filter(|peer| !cx.is_me(peer)) {
                 Some(peer) => {

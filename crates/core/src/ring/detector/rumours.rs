@@ -89,7 +89,7 @@ impl Detector {
         peer: &Peer,
         role: Role,
     ) -> Option<Peer> {
-        if self.reach.note_answer(cx, view, from.id()) {
+        if self.reach.note_answer(cx, view, from.id(), self.lag) {
             self.discount_silence(cx.now - Time(0), cx.now);
         }
         if role == Role::Gateway {

@@ -193,9 +193,19 @@ fn a_region_goes_and_returns() {
     net.paths = Box::new(move |from, to| flat(from, to).filter(|_| (from < region) == (to < region)));
     let mut total = 0;
     for second in 1..=length + 60 {
-        net.nodes.iter_mut().for_each(|node| node.bytes_sent = 0);
+        net.nodes
+            .iter_mut()
+            .for_each(|node| (node.bytes_sent, node.datagrams_sent, node.packets_heard) = (0, 0, 0));
         net.kinds = Some(Default::default());
         net.run(secs(1));
+        let outside = |figure: fn(&super::net::Process) -> usize| {
+            net.nodes[region..].iter().map(figure).sum::<usize>() as f64 / (count - region) as f64
+        };
+        print!(
+            "{:.1} datagrams sent and {:.1} packets heard outside; ",
+            outside(|it| it.datagrams_sent),
+            outside(|it| it.packets_heard)
+        );
         let sent = net.nodes.iter().map(|node| node.bytes_sent).sum::<usize>() / count;
         total += sent;
         let listed = |nodes: &[super::net::Process]| {

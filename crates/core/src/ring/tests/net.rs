@@ -31,6 +31,7 @@ pub struct Process {
     pub losses: usize,
     pub bytes_sent: usize,
     pub datagrams_sent: usize,
+    pub packets_heard: usize,
     pub wakeups: usize,
     timer: Time,
 }
@@ -133,6 +134,7 @@ impl Net {
             losses: 0,
             bytes_sent: 0,
             datagrams_sent: 0,
+            packets_heard: 0,
             wakeups: 0,
             timer: Time::NEVER,
         };
@@ -239,6 +241,7 @@ impl Net {
                         && to.addr.port() != port_lent_for(index_of(from.contact.addr))
                         && (node.cx.config.gateway || to != node.cx.me.contact) => {}
                 Some((from, to, messages)) if node.is_up && to.key == node.cx.me.contact.key => {
+                    node.packets_heard += 1;
                     self.with(index, |overlay, cx| {
                         cx.links.note_heard_directly(&from, cx.now);
                         messages.into_iter().for_each(|message| deliver(overlay, cx, &from, message));

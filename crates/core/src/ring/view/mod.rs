@@ -176,7 +176,7 @@ impl View {
 
     fn supersede(&mut self, cx: &mut Context, old: &Peer, new: &Peer) {
         if old.boot != new.boot {
-            self.signals.report(OverlayEvent::Lost);
+            self.report_loss(cx, old.id());
             self.members.note_rival(old);
             // The record may be a late one of an earlier run. A run that is still there then rises above it.
             if old.contact != new.contact && cx.links.heard_within(old.id(), cx.now, DEATH_LIFE).is_some() {
@@ -223,10 +223,17 @@ impl View {
         self.chord.successors.iter().any(|peer| peer.id() == id)
     }
 
+    /// A stranger seldom shares a range with this node, so its loss can wait for the next round of timers.
+    fn report_loss(&mut self, cx: &Context, id: Id) {
+        if !crate::x(10) || !self.is_stranger(cx, id) {
+            self.signals.report(OverlayEvent::Lost);
+        }
+    }
+
     /// Has no more to do with a node, but leaves it in the table.
     pub(super) fn hold_dead(&mut self, cx: &mut Context, id: Id, incarnation: u64, evidence: Evidence) {
         if self.members.note_death(id, incarnation, evidence, cx.now) {
-            self.signals.report(OverlayEvent::Lost);
+            self.report_loss(cx, id);
             self.signals.raise(Signal::Settled(id));
             cx.links.clear_detour(id);
             self.chord.drop_neighbour(cx, &mut self.signals, id, evidence == Evidence::Departed);

@@ -23,8 +23,9 @@ impl Claim {
         awaits_reboot: bool,
     ) -> Vec<Peer> {
         let mut line = Vec::from_iter(placement::orderers(due).into_iter().cloned());
-        let is_eligible = |peer: &Peer| !peer.intake.is_closed() && !peer.is_outdated();
-        let holders = placement::replicas(&around.successors, env.cx.config.replicas.into(), is_eligible);
+        let eligible =
+            around.successors.iter().filter(|peer| !peer.intake.is_closed() && !peer.is_outdated());
+        let holders = self.bearings.entry_nodes_choice.choose(eligible, env.cx.config.replicas).to_vec();
         let expected = placement::orderers(&holders);
         expected.first().into_iter().for_each(|first| self.show_route_to(env, first));
         // One handover will do once that one is seated. And an heir would not know to wait for a reboot.

@@ -12,6 +12,13 @@ pub const GRACE: Duration = secs(6);
 const GATHERING_TIME: Duration = ms(500);
 
 impl Follower {
+    /// Its return will be news to all, so it is sent nothing again until then.
+    pub fn is_one_of_many_dead(&self, env: &Env) -> bool {
+        env.ring.is_in_upheaval(env.cx)
+            && env.ring.dead_since(self.peer.id()).is_some()
+            && self.is_silent(env)
+    }
+
     pub fn is_dead_for(&self, env: &Env, time: Duration) -> bool {
         let dead_since = env.ring.dead_since(self.peer.id());
         let missing_since = dead_since.map(|dead| dead.min(self.unanswered_since.unwrap_or(dead)));
@@ -28,15 +35,20 @@ impl Claim {
         let is_free = |peer: &&Peer| {
             peer.intake == Intake::Open && self.followers.iter().all(|it| !it.peer.may_share_host(peer))
         };
+        // A region takes members from nearly every range. Those with some to spare leave the first seconds to requests.
+        let takes_turns =
+            crate::x(4) && env.ring.is_in_upheaval(env.cx) && env.ring.weather().had_outage_lately();
+        let turn =
+            if takes_turns { env.ring.weather().wait_for_turn(self.span.last) } else { Duration::ZERO };
         if silent > 1
             && size - silent <= majority(size)
             && successors.iter().filter(is_free).count() >= silent
         {
             Duration::ZERO
-        } else if self.followers.iter().any(|it| it.is_dead_for(env, GRACE)) {
+        } else if self.followers.iter().any(|it| it.is_dead_for(env, GRACE + turn)) {
             GRACE / 2
         } else {
-            GRACE
+            GRACE + turn
         }
     }
 

@@ -19,6 +19,7 @@ mod reboots;
 mod refresh;
 mod room;
 mod seal;
+mod seating;
 mod steer;
 mod sweeps;
 mod tenure;

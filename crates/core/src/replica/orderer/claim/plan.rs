@@ -4,6 +4,7 @@
 //! pulled the records. A broken member's seat it takes at once, since any vote is better than none. Either way it
 //! is hollow until swept, so a step keeps a majority that has the records.
 
+use super::seating::Seating;
 use crate::placement;
 use crate::rules::succession::{count_hosts, may_write};
 use crate::types::{Id, Peer, hosts_min, kept, majority};
@@ -53,6 +54,7 @@ impl Situation<'_> {
     /// in place of one that is still pulling, unless that belongs here too.
     pub fn goals(
         &self,
+        seating: &mut Seating,
         first: Id,
         successors: &[Peer],
         is_available: impl Fn(&Peer) -> bool,
@@ -70,7 +72,7 @@ impl Situation<'_> {
         let mut nodes: Vec<&Peer> =
             members.map(|member| &member.peer).chain(successors.iter().filter(is_candidate)).collect();
         nodes.sort_by_key(|peer| first.distance_to(peer.id()));
-        let best = placement::replicas(nodes.iter().copied(), self.replicas.into(), |_| true);
+        let best = seating.choose(nodes.iter().copied(), self.replicas).to_vec();
         let is_short = self.members.iter().any(|member| member.is_pulling);
         let is_back =
             |peer: &Peer| is_short && self.member(peer).is_none() && best.contains(peer) && has_copy(peer);
@@ -219,7 +221,9 @@ mod tests {
         let members: Vec<Member> = members.split_whitespace().map(member).collect();
         let ring: Vec<Peer> = others.split_whitespace().map(peer).collect();
         let situation = Situation { me: members[0].peer.id(), members: &members, replicas, serving: true };
-        let wanted = situation.goals(Id::MIN, &ring, |peer| peer.intake == Intake::Open, |_| false).due;
+        let wanted = situation
+            .goals(&mut Seating::default(), Id::MIN, &ring, |peer| peer.intake == Intake::Open, |_| false)
+            .due;
         let volunteer = |name: &str| Volunteer { peer: peer(name), is_filled: name.ends_with('+') };
         let volunteers: Vec<Volunteer> =
             others.split_whitespace().map(volunteer).filter(|it| wanted.contains(&it.peer)).collect();

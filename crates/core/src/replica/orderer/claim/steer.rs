@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::losses::GRACE;
 use super::plan::{Goals, Member, Situation, Volunteer};
+use super::seating::Seating;
 use super::sweeps::state::Pulling;
 use super::{Claim, Follower};
 use crate::replica::env::Env;
@@ -185,23 +186,19 @@ impl Claim {
             self.fills.is_willing(peer) && is_allowed && !candidates.is_shunned(peer.id())
         };
         let has_copy = |peer: &Peer| self.witnesses.iter().any(|witness| witness.id() == peer.id());
-        let goals = |nodes: &[Peer]| situation.goals(self.span.first, nodes, is_available, has_copy);
-        let Goals { due, best } = goals(&around.successors);
+        let (seating, first) = (&mut self.bearings.own_choice, self.span.first);
+        let Goals { due, best } = situation.goals(seating, first, &around.successors, is_available, has_copy);
+        let best_if = |nodes: &[Peer], is_available: &dyn Fn(&Peer) -> bool| {
+            situation.goals(&mut Seating::default(), first, nodes, is_available, has_copy).best
+        };
         full_nodes.retain(|full| {
             let if_willing = |peer: &Peer| peer == *full || is_available(peer);
-            situation.goals(self.span.first, &around.successors, if_willing, has_copy).best.contains(full)
+            best_if(&around.successors, &if_willing).contains(full)
         });
         self.bearings.is_ring_short_of_hosts = due.len() < hosts_min(situation.replicas);
         let is_full = |peer: &Peer| peer.intake == Intake::Full;
-        let with_full = || {
-            situation.goals(
-                self.span.first,
-                &around.successors,
-                |it| is_full(it) || is_available(it),
-                has_copy,
-            )
-        };
-        let is_short_of_room = around.successors.iter().any(is_full) && with_full().best.iter().any(is_full)
+        let with_full = || best_if(&around.successors, &|it| is_full(it) || is_available(it));
+        let is_short_of_room = around.successors.iter().any(is_full) && with_full().iter().any(is_full)
             || due.len() < situation.replicas.into()
                 && around.successors.iter().any(|it| it.intake.is_closed());
         let since = self.bearings.short_of_room_since.unwrap_or(env.cx.now);
@@ -209,7 +206,7 @@ impl Claim {
         self.bearings.is_at_rest = false;
 
         let is_placed = situation.is_seated_as(&due);
-        let differs_with = |all: Vec<Peer>| goals(&all).best != best;
+        let differs_with = |all: Vec<Peer>| best_if(&all, &is_available) != best;
         let may_be_undone = || {
             self.bearings.reboot.is_some()
                 || self.with_rebooting_candidates(env, around).is_some_and(differs_with)

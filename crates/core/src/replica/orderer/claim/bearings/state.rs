@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
+use crate::replica::orderer::claim::seating::Seating;
 use crate::types::{Contact, Id, Neighbourhood, Peer, Position, Time, ms, secs};
 
 const STEADY_TIME: Duration = secs(6);
@@ -47,6 +48,9 @@ pub struct Bearings {
     pub best: (u64, Time),
     /// Those that the best holders were last chosen from.
     pub candidates: Vec<Peer>,
+    /// The best holders, and those that entry nodes expect.
+    pub own_choice: Seating,
+    pub entry_nodes_choice: Seating,
     /// The members that are far from the span, and those that were and have yet to be retired.
     pub far_seats: Vec<Contact>,
     pub reboot: Option<Reboot>,
@@ -72,6 +76,8 @@ impl Bearings {
             short_of_room_since: None,
             best: (0, now),
             candidates: Vec::new(),
+            own_choice: Seating::default(),
+            entry_nodes_choice: Seating::default(),
             far_seats: Vec::new(),
             reboot: None,
             asking: (0, now, now),

@@ -53,6 +53,12 @@ impl Claim {
                 if !self.beat.votes.has(seat) {
                     self.followers[usize::from(seat)].unanswered_since.get_or_insert(now);
                     let follower = &self.followers[usize::from(seat)];
+                    if crate::x(2)
+                        && env.ring.is_one_of_many_dead(env.cx, follower.peer.id())
+                        && self.beat.is_confirmed()
+                    {
+                        continue;
+                    }
                     self.beat_to(env, &follower.peer.contact, follower, self.beat.tag, self.is_adrift(env));
                     self.remind_lookout(env, &follower.peer.contact);
                 }
@@ -83,7 +89,10 @@ impl Claim {
                 follower.update(latest, self.span, env.cx.now);
             } else if follower.is_silent(env) {
                 env.ring.suspect(env.cx, &follower.peer);
-            } else if is_newer || env.ring.dead_since(follower.peer.id()).is_some() {
+            } else if is_newer
+                || env.ring.dead_since(follower.peer.id()).is_some()
+                    && (!crate::x(7) || follower.unanswered_since.is_none())
+            {
                 self.beat.next_at = self.beat.next_at.min(self.beat.started + ms(500));
             }
         }

@@ -15,6 +15,7 @@ use super::{Claim, Follower};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
+use crate::rules::Votes;
 use crate::rules::echo::print_of;
 use crate::types::{Id, Intake, Record, Sender, Span, Time, codec, kept, ms, secs};
 use crate::wire::{Accept, Contents, Reply, SHORT_MESSAGE_LEN, Sweep, SweepEcho, ToMember};
@@ -81,6 +82,17 @@ impl Claim {
     /// For a write that left a tombstone, or that some member may lack. Others are not worth a sync at every member.
     pub fn owe_pass(&mut self, written_at: Time) {
         self.pass_at = self.pass_at.min(written_at + PASS_AFTER_WRITE);
+    }
+
+    /// After a region's loss the dead miss every write, and that is no reason to sweep the living.
+    pub fn note_missed_write(&mut self, env: &Env, votes: Votes, written_at: Time) {
+        for (seat, follower) in (0..).zip(&mut self.followers).filter(|(seat, _)| !votes.has(*seat)) {
+            let _ = seat;
+            if !crate::x(12) || !follower.is_one_of_many_dead(env) {
+                return self.owe_pass(written_at);
+            }
+            follower.fall_out_of_step(self.span);
+        }
     }
 
     /// Sweeps the whole span at every member that is not busy with an earlier pass.
@@ -205,6 +217,7 @@ impl Claim {
         let (mut owed, spared) = (Vec::new(), if self.takes_requests() { self.spared_seats(env) } else { 0 });
         for index in 0..self.followers.len() {
             let is_spared = spared >> index & 1 == 1 && self.followers[index].in_step;
+            let is_spared = is_spared || crate::x(11) && self.followers[index].is_one_of_many_dead(env);
             if !is_spared && !self.awaits_pull(env, index) && !self.followers[index].lacks_room(env) {
                 let lag = env.lag_of(&self.followers[index].peer);
                 self.followers[index].sweeps.requeue_overdue(env, lag);
