@@ -128,8 +128,8 @@ impl Weather {
     }
 
     /// Work that nearly every range has to do at once is spread over so long.
-    pub fn turns_time(&self) -> Duration {
-        2 * TURN_MAX.min(TURN_PER_NODE * self.size() as u32 * if crate::x(99) { 3 } else { 1 })
+    fn turns_time(&self) -> Duration {
+        2 * TURN_MAX.min(TURN_PER_NODE * self.size() as u32)
     }
 
     pub fn wait_for_turn(&self, range: Id) -> Duration {

@@ -51,7 +51,7 @@ pub(super) struct Fleet {
     shares_hosts: bool,
     /// Of nodes that rough churn slows, and of pairs that it deafens.
     troubled_share: f32,
-    pub slow: Vec<Place>,
+    slow: Vec<Place>,
     is_troubled: bool,
     hidden_share: f64,
 }
@@ -64,10 +64,7 @@ impl Fleet {
         let settings = Settings {
             replicas: options.replicas,
             table_capacity: options.table,
-            tuning: Tuning {
-                large_ring_min: std::env::var("LARGE").map_or(1500, |it| it.parse().unwrap()),
-                ..Tuning::default()
-            }, // TEMP
+            tuning: Tuning::default(),
             latency: options.flat.map_or(Latency::Wan, Latency::Flat),
             wan: wan.clone(),
             sync: 2 * MS,

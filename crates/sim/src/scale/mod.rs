@@ -281,35 +281,6 @@ pub fn measure(options: &Options) -> Checked<Report> {
         fleet.set_cut(0, &[]);
     }
     fleet.set_troubles(false);
-    if let Ok(path) = std::env::var("DUMP") {
-        // TEMP
-        fleet.drain()?;
-        let mut out = String::new();
-        for (n, shard) in fleet.shards.iter().enumerate() {
-            let slow: std::collections::HashSet<u16> = fleet
-                .slow
-                .iter()
-                .filter(|p| p.shard == n)
-                .map(|p| crate::network::serial_of(fleet.machine(*p).contact.addr) as u16)
-                .collect();
-            for r in shard.records.iter().filter(|r| r.generator == 0 && !r.entry_killed) {
-                out += &format!(
-                    "{} {} {} {} {} {} {}\n",
-                    (r.sent as i64 - began as i64) / 1000,
-                    r.took / 1000,
-                    r.key,
-                    r.is_get() as u8,
-                    r.failure().is_some() as u8,
-                    n,
-                    slow.contains(&r.entry) as u8
-                );
-            }
-        }
-        std::fs::write(path, out).unwrap();
-        if std::env::var("QUICK").is_ok() {
-            std::process::exit(0);
-        }
-    }
     let recovery = mend(&mut fleet)?;
     let hops = count_hops(&mut fleet)?;
     let followers = fleet.stop_followers()?;

@@ -29,6 +29,15 @@ fn repair_does_not_feed_on_itself_when_a_cut_heals() -> Checked {
     Ok(())
 }
 
+#[test]
+fn a_regions_cut_leaves_its_first_seconds_to_requests() -> Checked {
+    let report = run("--nodes 1600 --rate 600 --ramp 3 --cut-region eu-west --seconds 10")?;
+    // With every range mended at once, they are about 2,150 and 50.
+    let (rosters, datagrams) = (report.roster_changes, report.datagrams_sent_per_s.p50);
+    assert!(rosters < 1500 && datagrams < 46.0, "{rosters} new rosters, and {datagrams} datagrams a second");
+    Ok(())
+}
+
 /// The top key's readers would ask three times as much of its members as their lines carry.
 fn flash_crowd(seed: u64) -> Checked<bool> {
     let load = "--nodes 300 --uplink 2 --workload flash --rate 8000 --keys 5000000";

@@ -311,7 +311,7 @@ impl Detector {
                 cx.now < judge_at
             }
             Some(trial) => {
-                if probe.pings > 0 && !self.reach.was_sure_lately(cx.now) {
+                if probe.pings > 0 {
                     self.reach.is_sure(cx, view, probe.since);
                 }
                 let is_ripe = trial.rounds > 0 && cx.now >= judge_at;

@@ -61,11 +61,6 @@ impl Reach {
         is_sure
     }
 
-    /// Whether a poll has lately found this node on the larger side. Silences are then likely of the same cut.
-    pub fn was_sure_lately(&self, now: Time) -> bool {
-        crate::x(13) && self.sure_until > Time(0) && now < self.sure_until + secs(5)
-    }
-
     pub fn next_timer(&self) -> Time {
         self.poll.as_ref().map_or(Time::NEVER, |poll| poll.due)
     }
@@ -84,11 +79,7 @@ impl Reach {
             }
             return was_behind;
         }
-        if crate::x(0)
-            && answers > 0
-            && !std::mem::replace(&mut poll.has_answer, true)
-            && !view.weather.is_cut_off
-        {
+        if answers > 0 && !std::mem::replace(&mut poll.has_answer, true) && !view.weather.is_cut_off {
             // Whatever has held this answer up holds the rest up too.
             poll.due = (poll.asked_at + ROUND_MIN).max(cx.now + cx.links.stranger_timeout() + lag);
             view.signals.wake_at(poll.due);
@@ -133,14 +124,7 @@ impl Reach {
             false if view.weather.is_cut_off => {
                 (SAMPLES.min((LEAD_TO_BE_SURE + 1 - poll.lead).max(1) as usize), ROUND_MIN)
             }
-            false => (
-                if crate::x(1) {
-                    SAMPLES.min(2 * (LEAD_TO_BE_SURE + 1 - poll.lead).max(1) as usize)
-                } else {
-                    SAMPLES
-                },
-                if crate::x(0) { UNANSWERED_ROUND } else { ROUND_MIN },
-            ),
+            false => (SAMPLES, UNANSWERED_ROUND),
         };
         poll.due = cx.now + least_gap.max(cx.links.stranger_timeout() + lag);
         (poll.asked_at, poll.has_answer) = (cx.now, false);

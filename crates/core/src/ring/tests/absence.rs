@@ -2,7 +2,7 @@
 
 use super::net::{Net, flat};
 use crate::types::{Boot, Id, Peer, Sender, codec, ms, secs};
-use crate::wire::ring::{News, OverlayMessage};
+use crate::wire::ring::{News, OverlayMessage, Spread};
 
 const UNCAPPED: usize = 100_000;
 const NODES: usize = 2000;
@@ -221,4 +221,40 @@ fn a_node_that_joins_while_others_are_cut_off_soon_learns_of_their_return() {
         let known = net.nodes[newcomer].overlay.known_peer_count();
         assert_eq!(known, NODES + 1, "the newcomer's table, on seed {seed}");
     }
+}
+
+#[test]
+fn a_node_whose_line_turns_slow_does_not_take_itself_for_cut_off() {
+    let mut net = large_ring(15);
+    let (before, stranger) = (Vec::from_iter((0..20).map(|index| net.peer(index))), net.peer(100).id());
+    net.paths = Box::new(|from, to| Some(flat(from, to)? + ms(if from < 20 { 500 } else { 0 })));
+    for _ in 0..80 {
+        net.run(ms(100));
+        assert!(net.nodes[..20].iter().all(|node| node.overlay.is_watching(stranger, net.now)));
+    }
+    assert_eq!(Vec::from_iter((0..20).map(|index| net.peer(index))), before);
+}
+
+#[test]
+fn many_deaths_are_told_in_few_packets_and_stir_only_their_neighbours() {
+    let mut net = large_ring(16);
+    let (herald, teller) = (NODES - 1, net.peer(NODES - 2));
+    let deaths = (0..900).map(|index| net.peer(index));
+    let deaths = deaths.map(|it| News::Dead {
+        id: it.id(),
+        incarnation: it.incarnation,
+        departed: false,
+        has_left: None,
+    });
+    let spread = Spread { salt: 1, digits: 0, must: true, news: codec::Shared::new(deaths.collect()) };
+    net.nodes[..900].iter_mut().for_each(|node| node.is_up = false);
+    let from = Sender::new(teller.contact, teller.boot);
+    net.with(herald, |ring, cx| ring.handle_message(cx, &from, OverlayMessage::Spread(1, spread)));
+    net.run_until(secs(20), tables_are_right);
+    let mean = |figure: fn(&super::net::Process) -> usize| {
+        net.nodes[900..].iter().map(figure).sum::<usize>() / (NODES - 900)
+    };
+    // In messages of one datagram they take 15.
+    assert!(mean(|it| it.spreads_heard) <= 12, "{}", mean(|it| it.spreads_heard));
+    assert!(mean(|it| it.losses) < 60, "{}", mean(|it| it.losses));
 }

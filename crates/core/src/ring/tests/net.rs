@@ -16,6 +16,7 @@ use crate::types::{
     Boot, Contact, Id, Neighbourhood, NodeKey, Peer, PeerInfo, Sender, SharedRing, Time, ms, record_hash,
 };
 use crate::wire::Message;
+use crate::wire::ring::OverlayMessage;
 
 /// IP and UDP headers, and the transport's envelope.
 const DATAGRAM_OVERHEAD: usize = 75;
@@ -32,6 +33,7 @@ pub struct Process {
     pub bytes_sent: usize,
     pub datagrams_sent: usize,
     pub packets_heard: usize,
+    pub spreads_heard: usize,
     pub wakeups: usize,
     timer: Time,
 }
@@ -135,6 +137,7 @@ impl Net {
             bytes_sent: 0,
             datagrams_sent: 0,
             packets_heard: 0,
+            spreads_heard: 0,
             wakeups: 0,
             timer: Time::NEVER,
         };
@@ -242,6 +245,10 @@ impl Net {
                         && (node.cx.config.gateway || to != node.cx.me.contact) => {}
                 Some((from, to, messages)) if node.is_up && to.key == node.cx.me.contact.key => {
                     node.packets_heard += 1;
+                    node.spreads_heard += messages
+                        .iter()
+                        .filter(|it| matches!(it, Message::Overlay(OverlayMessage::Spread(..))))
+                        .count();
                     self.with(index, |overlay, cx| {
                         cx.links.note_heard_directly(&from, cx.now);
                         messages.into_iter().for_each(|message| deliver(overlay, cx, &from, message));

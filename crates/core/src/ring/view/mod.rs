@@ -225,7 +225,7 @@ impl View {
 
     /// A stranger seldom shares a range with this node, so its loss can wait for the next round of timers.
     fn report_loss(&mut self, cx: &Context, id: Id) {
-        if !crate::x(10) || !self.is_stranger(cx, id) {
+        if !self.is_stranger(cx, id) {
             self.signals.report(OverlayEvent::Lost);
         }
     }

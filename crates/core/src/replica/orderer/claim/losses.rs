@@ -12,7 +12,7 @@ pub const GRACE: Duration = secs(6);
 const GATHERING_TIME: Duration = ms(500);
 
 impl Follower {
-    /// Its return will be news to all, so it is sent nothing again until then.
+    /// Its return will be news to all, so its sweeps and repeated beats wait for that.
     pub fn is_one_of_many_dead(&self, env: &Env) -> bool {
         env.ring.is_in_upheaval(env.cx)
             && env.ring.dead_since(self.peer.id()).is_some()
@@ -36,8 +36,7 @@ impl Claim {
             peer.intake == Intake::Open && self.followers.iter().all(|it| !it.peer.may_share_host(peer))
         };
         // A region takes members from nearly every range. Those with some to spare leave the first seconds to requests.
-        let takes_turns =
-            crate::x(4) && env.ring.is_in_upheaval(env.cx) && env.ring.weather().had_outage_lately();
+        let takes_turns = env.ring.is_in_upheaval(env.cx) && env.ring.weather().had_outage_lately();
         let turn =
             if takes_turns { env.ring.weather().wait_for_turn(self.span.last) } else { Duration::ZERO };
         if silent > 1

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::{Claim, Follower};
 use crate::placement;
 use crate::replica::env::Env;
-use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Span, ms, secs};
+use crate::types::{Contact, Id, Neighbourhood, Sender, Span, ms, secs};
 use crate::wire::{Class, ToElection, ToMember};
 
 const LOOKUP_INTERVAL: Duration = ms(700);
@@ -77,13 +77,7 @@ impl Claim {
             self.bearings.neighbourhood = None;
             self.handle_found(env, around.clone());
             // A member may have died or restarted, and a node without a table hears of that in no other way.
-            let is_as_known = |it: &Follower| {
-                let is_that_run = |peer: &Peer| (peer.id(), peer.boot) == (it.peer.id(), it.peer.boot);
-                it.unanswered_since.is_some() != around.iter().flat_map(|it| &it.successors).any(is_that_run)
-            };
-            if !crate::x(3) || !self.followers.iter().all(is_as_known) {
-                self.beat.hurry();
-            }
+            self.beat.hurry();
         }
     }
 

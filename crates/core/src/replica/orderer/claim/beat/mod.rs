@@ -53,10 +53,7 @@ impl Claim {
                 if !self.beat.votes.has(seat) {
                     self.followers[usize::from(seat)].unanswered_since.get_or_insert(now);
                     let follower = &self.followers[usize::from(seat)];
-                    if crate::x(2)
-                        && env.ring.is_one_of_many_dead(env.cx, follower.peer.id())
-                        && self.beat.is_confirmed()
-                    {
+                    if follower.is_one_of_many_dead(env) && self.beat.is_confirmed() {
                         continue;
                     }
                     self.beat_to(env, &follower.peer.contact, follower, self.beat.tag, self.is_adrift(env));
@@ -90,8 +87,7 @@ impl Claim {
             } else if follower.is_silent(env) {
                 env.ring.suspect(env.cx, &follower.peer);
             } else if is_newer
-                || env.ring.dead_since(follower.peer.id()).is_some()
-                    && (!crate::x(7) || follower.unanswered_since.is_none())
+                || env.ring.dead_since(follower.peer.id()).is_some() && follower.unanswered_since.is_none()
             {
                 self.beat.next_at = self.beat.next_at.min(self.beat.started + ms(500));
             }

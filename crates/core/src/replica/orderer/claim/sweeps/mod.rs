@@ -86,12 +86,11 @@ impl Claim {
 
     /// After a region's loss the dead miss every write, and that is no reason to sweep the living.
     pub fn note_missed_write(&mut self, env: &Env, votes: Votes, written_at: Time) {
-        for (seat, follower) in (0..).zip(&mut self.followers).filter(|(seat, _)| !votes.has(*seat)) {
-            let _ = seat;
-            if !crate::x(12) || !follower.is_one_of_many_dead(env) {
+        for (_, follower) in (0..).zip(&mut self.followers).filter(|(seat, _)| !votes.has(*seat)) {
+            if !follower.is_one_of_many_dead(env) {
                 return self.owe_pass(written_at);
             }
-            follower.fall_out_of_step(self.span);
+            follower.sweeps = Sweeps::of(self.span);
         }
     }
 
@@ -216,8 +215,8 @@ impl Claim {
         self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
         let (mut owed, spared) = (Vec::new(), if self.takes_requests() { self.spared_seats(env) } else { 0 });
         for index in 0..self.followers.len() {
-            let is_spared = spared >> index & 1 == 1 && self.followers[index].in_step;
-            let is_spared = is_spared || crate::x(11) && self.followers[index].is_one_of_many_dead(env);
+            let follower = &self.followers[index];
+            let is_spared = spared >> index & 1 == 1 && follower.in_step || follower.is_one_of_many_dead(env);
             if !is_spared && !self.awaits_pull(env, index) && !self.followers[index].lacks_room(env) {
                 let lag = env.lag_of(&self.followers[index].peer);
                 self.followers[index].sweeps.requeue_overdue(env, lag);
