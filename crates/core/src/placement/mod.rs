@@ -9,6 +9,7 @@ mod hosts;
 mod hosts_model;
 mod interim;
 mod orderers;
+mod readers;
 mod set;
 #[cfg(test)]
 mod tests;
@@ -22,10 +23,11 @@ pub use self::hosts::{by_host, lan_ip_after_move};
 pub use self::interim::interim;
 pub use self::orderers::{orderers, orderers_if_well};
 pub(crate) use self::orderers::{relief, seated_orderers};
+use self::readers::Readers;
 use self::set::Set;
 use self::zones::Zones;
 pub use self::zones::{ONE_PLACE_MS, REGION_MS, provider_network};
-use crate::types::{Fitness, Peer, Position};
+use crate::types::{Fitness, Peer, Position, Release};
 
 /// A range's replicas come from so many hosts at most, clockwise from its end.
 pub const HOSTS_MAX: usize = 16;
@@ -46,8 +48,8 @@ pub fn window(replicas: usize) -> usize {
 
 /// A range's rightful holders in ring order, chosen from the eligible nodes clockwise from its end.
 ///
-/// The first always has a seat. The others are those that come next, but for two aims: no zone holds a
-/// quorum, and nodes that are near the rest of the ring go before remote ones.
+/// The first always has a seat. The others are those that come next, but for three aims: no zone holds a
+/// quorum, nodes that are near the rest of the ring go before remote ones, and no reader is far from a quorum.
 pub fn replicas<'a>(
     clockwise: impl IntoIterator<Item = &'a Peer>,
     count: usize,
@@ -61,7 +63,7 @@ pub fn replicas<'a>(
     choose(&candidates, count).iter().map(|index| candidates[index].clone()).collect()
 }
 
-/// Gives each seat in turn to the candidate that costs least, given those that are seated.
+/// Gives each seat in turn to the candidate that costs least, given those that are seated. One may then change hands.
 fn choose(candidates: &[&Peer], count: usize) -> Set {
     let positions = positions_if_apart(candidates);
     let zones = Zones::new(candidates, &positions, count);
@@ -83,7 +85,11 @@ fn choose(candidates: &[&Peer], count: usize) -> Set {
         }
         seats = seats.with(waiting.remove(best.1));
     }
-    seats
+    // Earlier releases make no exchange, and two orderers that chose differently would pass a range back and forth.
+    if positions.is_empty() || candidates.iter().any(|peer| peer.release() < Release::SWITCH_0_5_1) {
+        return seats;
+    }
+    Readers::new(&positions).exchange_one(seats, &zones, own_cost)
 }
 
 /// None if all are in one place. A node that has no position yet is taken to be with the first that has.

@@ -16,6 +16,14 @@ impl Set {
         Set(self.0 | 1 << index)
     }
 
+    pub fn without(self, index: usize) -> Set {
+        Set(self.0 & !(1 << index))
+    }
+
+    pub fn has(self, index: usize) -> bool {
+        self.0 & 1 << index != 0
+    }
+
     pub fn includes(self, other: Set) -> bool {
         other.0 & !self.0 == 0
     }

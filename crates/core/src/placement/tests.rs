@@ -119,6 +119,33 @@ fn a_remote_node_gives_way_unless_it_is_the_owner_or_hardly_worse() {
 }
 
 #[test]
+fn a_far_reader_gets_a_near_quorum_once_every_candidate_knows_that_rule() {
+    // The reader `e` is 300 ms from `a` and `b`, and 200 at most from the others.
+    let map = |letter: u8, info: &mut PeerInfo| {
+        let [x, y] = [[0, 100], [0, -100], [100, 0], [180, 0], [280, 0]][usize::from(letter - b'a')];
+        let remoteness = if letter == b'e' { 280 } else { 150 };
+        info.set_position(Position { point: [x, y, 0, 0], height: 10, remoteness });
+    };
+    let mut ring = ring("aaabcccde", map);
+    assert_eq!(seats(&ring, 7), [0, 1, 3, 4, 5, 6, 7]);
+    let mut old = PeerInfo::clone(&ring[8]);
+    old.profile.iter_mut().for_each(|profile| profile.release = Release::SWITCH);
+    ring[8] = Peer::new(old);
+    assert_eq!(seats(&ring, 7), [0, 1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn no_reader_is_so_far_that_a_region_gets_a_quorum() {
+    // `b` and `c` are one region at the widest radius alone, and `d` lies beyond them.
+    let map = |letter: u8, info: &mut PeerInfo| {
+        let [x, y] = [[0, 0], [300, 0], [300, 50], [500, 0], [0, 100]][usize::from(letter - b'a')];
+        let remoteness = if letter == b'd' { 600 } else { 150 };
+        info.set_position(Position { point: [x, y, 0, 0], height: 10, remoteness });
+    };
+    assert_eq!(seats(&ring("aaabbcecd", map), 7), [0, 1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
 fn no_seat_lies_beyond_the_window() {
     assert_eq!(seats(&ring(&("a".repeat(16) + "bbbccc"), by_label), 7), [0, 1, 2, 3, 4, 5, 6]);
     assert_eq!(seats(&ring("aaaaaaaabc", by_label), 3), [0, 1, 2]);

@@ -16,6 +16,8 @@ const QUORUM: usize = 4;
 /// A cluster is the places within this round trip of one, nearest first, up to this share of the nodes.
 const CLUSTER: (f64, f64) = (55.0, 0.35);
 
+const FAR_MS: f64 = 265.0;
+
 type Place = fn(&[Peer]) -> Vec<Peer>;
 
 #[derive(Debug)]
@@ -23,6 +25,8 @@ type Place = fn(&[Peer]) -> Vec<Peer>;
 struct Floors {
     /// The median and the 99th percentile.
     get_ms: [u32; 2],
+    /// The ranges that some readers take over [`FAR_MS`] to get. If one holds the hottest key, those are the tail.
+    far_percent: f32,
     write_ms: [u32; 2],
     /// If the member with the shortest mean wait ordered them.
     best_ordered_write_ms: [u32; 2],
@@ -134,10 +138,15 @@ fn floors(wan: &Arc<Wan>, count: usize, place: Place) -> Floors {
         };
         100.0 * (0..wan.share.len()).map(cut_around).map(lost).max().unwrap_or(0) as f32 / count as f32
     };
+    let is_far = |places: &&Vec<usize>| {
+        let near = |entry| places.iter().filter(|place| trip(entry, **place) <= FAR_MS).count();
+        (0..wan.share.len()).any(|entry| near(entry) < QUORUM)
+    };
     let moves: Vec<_> = (placement::HOSTS_MAX..count).step_by(5).map(|at| copies(&ring, at, place)).collect();
     let most = |load: fn(&(f32, f32)) -> f32| loads.values().map(load).fold(0.0, f32::max) / REPLICAS as f32;
     Floors {
         get_ms: percentiles(gets),
+        far_percent: 100.0 * rosters.iter().filter(is_far).count() as f32 / count as f32,
         write_ms: percentiles(writes),
         best_ordered_write_ms: percentiles(best_writes),
         seats: most(|load| load.0),
@@ -156,6 +165,7 @@ fn placement_survives_any_region_and_shortens_the_tail_at_a_bounded_cost() {
     let (before, after) = (floors(&WAN, 4000, RING_ORDER), floors(&WAN, 4000, PLACED));
     assert!(before.region_out_percent > 5.0 && after.region_out_percent < 0.1, "{after:?}");
     assert!(after.get_ms[1] + 40 < before.get_ms[1] && after.get_ms[0] <= before.get_ms[0], "{after:?}");
+    assert!(after.far_percent < 6.0, "{after:?}");
     assert!(after.seats < 3.0 && after.ids_held < 3.0, "{after:?}");
     assert!(after.copies <= 1.5 * before.copies, "{after:?}");
 }
