@@ -8,6 +8,8 @@ All figures are from models: real positions and the real choice, with no message
 208 cities. *Copies* is what one join moves, against ring order. *Cluster* is the share of ranges that lose their quorum with the
 worst group of cities within 55 ms of one, up to 35% of the nodes.
 
+[One seat may since change hands](seats-for-far-readers.md), for the sake of far readers.
+
 ## The choice
 
 3,000 nodes, in a throwaway prototype. Gets are p50 / p99 in ms.
