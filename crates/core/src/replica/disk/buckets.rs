@@ -195,7 +195,8 @@ impl Buckets {
         };
         let (&first, summary) =
             self.buckets.range_mut(..=id).next_back().expect("the buckets cover the ring");
-        let after = summary.minus(summary_of(old)).plus(summary_of(new));
+        let written = summary_of(new);
+        let after = summary.minus(summary_of(old)).plus(written);
         self.total = self.total.minus(*summary).plus(after);
         if summary.count == 0 {
             self.extents.insert(first, Span::point(id));
@@ -209,7 +210,7 @@ impl Buckets {
             self.changed.insert(first, Some(after));
         }
         if new.is_some() && after.buckets(self.records_max) > 1 {
-            self.pursue(rows, first, Chore::Split);
+            self.pursue(rows, first, Chore::Split, Some((id, written)));
         }
     }
 
@@ -218,21 +219,27 @@ impl Buckets {
         self.guard.note_fetched(rows, fetch);
         let waiting = (span.first, span.last, Chore::Split)..=(span.first, span.last, Chore::Cut(Id::MAX));
         for due @ (first, _, chore) in self.unfinished.extract_if(waiting, |_| true).collect::<Vec<_>>() {
-            self.pursue(rows, first, chore);
+            self.pursue(rows, first, chore, None);
             // One that got no further is left for the next write or question, so that no loop outlasts its cause.
             self.unfinished.remove(&due);
         }
     }
 
     /// Splits the bucket that has `id`, or cuts one. Each step leaves smaller buckets, so a cold read undoes nothing.
-    fn pursue(&mut self, rows: &mut Rows, mut id: Id, chore: Chore) -> Option<()> {
+    fn pursue(
+        &mut self,
+        rows: &mut Rows,
+        mut id: Id,
+        chore: Chore,
+        written: Option<(Id, Summary)>,
+    ) -> Option<()> {
         loop {
             let (first, whole) = self.holding(if let Chore::Cut(at) = chore { at } else { id });
             let extent = self.extent(first);
             let span = match chore {
                 Chore::Split if whole.buckets(self.records_max) <= 1 => return Some(()),
                 Chore::Split if let Some(halves) = self.halves(first, whole) => {
-                    id = self.halve(rows, first, halves)?;
+                    id = self.halve(rows, first, halves, written)?;
                     continue;
                 }
                 Chore::Split => extent,
@@ -276,15 +283,26 @@ impl Buckets {
         Some([(Span::new(low, at.previous()), before), (Span::new(at, high), ids.len() - before)])
     }
 
-    /// Reads only the lesser half, as the other's summary follows. Returns an ID in the half that may still be too long.
-    fn halve(&mut self, rows: &mut Rows, first: Id, [lower, upper]: [(Span, usize); 2]) -> Option<Id> {
+    /// Reads only the lesser half, as the other's summary follows, and neither if one has just the record that was
+    /// `written`. Returns an ID in the half that may still be too long.
+    fn halve(
+        &mut self,
+        rows: &mut Rows,
+        first: Id,
+        halves @ [lower, upper]: [(Span, usize); 2],
+        written: Option<(Id, Summary)>,
+    ) -> Option<Id> {
         let (whole, at) = (self.holding(first).1, upper.0.first);
+        let alone = written.and_then(|(id, one)| {
+            let (half, _) = halves.into_iter().find(|(half, count)| half.contains(id) && *count == 1)?;
+            Some((half, one))
+        });
         let lesser = if lower.1 <= upper.1 { lower.0 } else { upper.0 };
-        let Some((records, _)) = self.read(rows, lesser) else {
+        let Some((half, summary)) = alone.or_else(|| Some((lesser, sum(&self.read(rows, lesser)?.0)))) else {
             self.unfinished.extend(rows.fetches.awaited.map(|span| (span.first, span.last, Chore::Split)));
             return None;
         };
-        let before = if lesser == lower.0 { sum(&records) } else { whole.minus(sum(&records)) };
+        let before = if half == lower.0 { summary } else { whole.minus(summary) };
         self.extents.insert(first, hull(lower.0, upper.0));
         self.cut(at, before);
         Some(if before.buckets(self.records_max) > 1 { first } else { at })
@@ -335,7 +353,7 @@ impl Buckets {
 
     /// Cuts buckets at the span's ends, so that asking again reads no record.
     pub fn summary(&mut self, rows: &mut Rows, span: Span) -> Option<Summary> {
-        let mut cut = |at| self.pursue(rows, at, Chore::Cut(at)).ok_or(rows.fetches.awaited);
+        let mut cut = |at| self.pursue(rows, at, Chore::Cut(at), None).ok_or(rows.fetches.awaited);
         if let Err(awaited) = cut(span.last.next()).and(cut(span.first)) {
             rows.fetches.awaited = awaited;
             return None;

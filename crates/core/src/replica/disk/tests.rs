@@ -155,6 +155,18 @@ fn a_cold_bucket_is_split_when_its_fetch_ends() {
 }
 
 #[test]
+fn a_long_record_gets_its_own_bucket_with_no_read() {
+    let mut case = Case::new(true, 128);
+    (0..40).for_each(|number| case.write(id(number), Some(64 << 10)));
+    assert_eq!(case.disk.fetches().take(), None);
+    for id in case.records.keys() {
+        let bucket = case.disk.first_bucket(Span::new(*id, Id::MAX), |_| true).unwrap();
+        assert_eq!(case.expected(bucket).count, 1);
+    }
+    assert_eq!(case.disk.summary(Span::ALL), Some(case.expected(Span::ALL)));
+}
+
+#[test]
 fn a_summary_that_was_cold_is_ready_later_though_its_bucket_never_fits_in_memory() {
     let (mut case, span) = (Case::new(true, 128), Span::new(Id(1 << 125), Id(7 << 125)));
     for number in 0..60 {
