@@ -389,6 +389,20 @@ fn a_start_that_outlasts_its_request_carries_on_and_takes_no_range_for_down() ->
 }
 
 #[test]
+fn nothing_is_read_for_a_client_that_only_has_a_cursor_until_it_is_back() -> Checked {
+    on_some_seeds(8, settings(), |ring| {
+        let cursor = follow(ring, 0, None)?.cursor;
+        ring.run_for(SECOND)?;
+        let polls = count(ring, |message| matches!(message, Message::Orderer(ToOrderer::Poll(_))).into());
+        ring.fill(1)?;
+        ring.run_for(3 * SECOND)?;
+        assert_eq!(polls(), 0);
+        assert_eq!(follow(ring, 0, Some(&cursor))?.records.len(), 1);
+        Ok(())
+    })
+}
+
+#[test]
 fn a_cursor_skips_nothing_when_its_follower_comes_back_for_more_keys() -> Checked {
     let mut ring = Ring::formed(0, settings(), 0..3)?;
     let interest = Interest { prefix: "other".into(), keys_only: false };

@@ -60,6 +60,8 @@ enum State {
     Away {
         cursor: Option<Cursor>,
         since: Time,
+        /// It may want no more than that cursor, as an import does. Nothing is read for it until it is back.
+        has_only_started: bool,
     },
 }
 
@@ -249,7 +251,9 @@ impl Feed {
                 continue;
             }
             let (ticket, changes) = (asking.ticket, asking.answer(env, follower, &self.places));
-            *state = State::Away { cursor: changes.as_ref().ok().map(|it| it.cursor.clone()), since: now };
+            let cursor = changes.as_ref().ok().map(|it| it.cursor.clone());
+            *state =
+                State::Away { has_only_started: asking.is_start && cursor.is_some(), cursor, since: now };
             env.cx.events.push_back(Event::Answer(ticket, changes.map(|it| Response::Changes(Ok(it)))));
         }
         let is_gone =
@@ -276,6 +280,10 @@ impl Feed {
 }
 
 impl Session {
+    fn is_read_for(&self) -> bool {
+        !matches!(self.state, State::Away { has_only_started: true, .. })
+    }
+
     fn away_since(&self) -> Option<Time> {
         if let State::Away { since, .. } = self.state { Some(since) } else { None }
     }

@@ -51,7 +51,7 @@ impl Feed {
             .unwrap_or((SmallVec::new(), Time::NEVER));
         let in_turn = self.sessions.range(last_leader + 1..).chain(self.sessions.range(..=last_leader));
         let able = in_turn
-            .filter(|(id, _)| !put_off.contains(id))
+            .filter(|(id, it)| it.is_read_for() && !put_off.contains(id))
             .map(|(id, it)| (*id, &it.follower))
             .filter(|(_, it)| it.queued_len() < room || it.urges(place));
         let is_due = |read_at: Option<Time>| read_at.is_none_or(|at| at + lap <= now);
@@ -163,7 +163,9 @@ impl Feed {
         let (now, lap, place, room) = (env.cx.now, self.lap(env), self.places.span(first), self.room());
         let mut is_hurried = self.sessions.values().any(|session| session.follower.urges(place));
         let mut wake_at = if is_hurried { now } else { now + lap };
-        for (id, session) in self.sessions.iter().filter(|(_, it)| it.follower.queued_len() < room) {
+        for (id, session) in
+            self.sessions.iter().filter(|(_, it)| it.is_read_for() && it.follower.queued_len() < room)
+        {
             match session.follower.read_at(place).map(|at| at + lap).filter(|due_at| *due_at > now) {
                 Some(due_at) => wake_at = wake_at.min(due_at),
                 None => is_hurried |= self.hurried < HURRIED_MAX || !served.contains(id),
