@@ -7,7 +7,7 @@ use super::Stored;
 use super::altered::Altered;
 use super::as_of::{AsOf, BucketRow};
 use super::guard::{Guard, note_altered};
-use super::rows::Rows;
+use super::rows::{Printed, Rows};
 use crate::types::{
     BUCKET_LEN_MAX, Fetch, Id, RESERVED_KEYS, Record, Span, Stamp, Summary, Table, Tick, is_reserved,
     reserved_key,
@@ -77,7 +77,7 @@ fn bounds(buckets: &BTreeMap<Id, Summary>, id: Id) -> Span {
 }
 
 impl Buckets {
-    pub fn load(rows: &mut Rows, records_max: u64, guard: Guard, altered: &mut Altered) -> Buckets {
+    pub fn load(rows: &mut Rows, records_max: u64, altered: &mut Altered) -> Buckets {
         let (mut buckets, mut stamps, (extents, unfinished, changed, total)) =
             (BTreeMap::new(), Vec::new(), Default::default());
         rows.scan(Table::Buckets, Span::ALL, |first, row: BucketRow| {
@@ -100,7 +100,7 @@ impl Buckets {
             total,
             reserved,
             as_of,
-            guard,
+            guard: Guard::default(),
             was_rebuilt,
         };
         if was_rebuilt {
@@ -121,9 +121,9 @@ impl Buckets {
                 continue;
             }
             let mut summary = Summary { newest: stored.newest, ..Summary::default() };
-            rows.scan(Table::Records, bucket, |id, stored: Stored| {
+            rows.scan(Table::Records, bucket, |id, Printed::<Stored>(stored, print)| {
                 summary = summary.plus(Summary::of(id, &stored.record));
-                self.guard.note(id, Some(&stored));
+                self.guard.note(id, Some(print));
                 ControlFlow::Continue(())
             });
             self.set(first, summary);
@@ -145,9 +145,9 @@ impl Buckets {
 
     fn rebuild(&mut self, rows: &mut Rows) {
         let (mut first, mut previous, mut sum) = (Id::MIN, Id::MIN, Summary::default());
-        rows.scan(Table::Records, Span::ALL, |id, stored: Stored| {
+        rows.scan(Table::Records, Span::ALL, |id, Printed::<Stored>(stored, print)| {
             let one = Summary::of(id, &stored.record);
-            self.guard.note(id, Some(&stored));
+            self.guard.note(id, Some(print));
             if sum.plus(one).buckets(self.records_max) > 1 {
                 self.set(first, std::mem::take(&mut sum));
                 first = roundest_between(previous, id);
@@ -321,8 +321,8 @@ impl Buckets {
     ) -> Option<(Vec<(Id, Summary)>, bool)> {
         let limit = STEP_BUCKETS * self.records_max as usize;
         let (found, read) = self.guard.records(rows, Fetch::records(span, limit, STEP_LEN))?;
-        let records = Vec::from_iter(found.iter().map(|(id, it)| (*id, Summary::of(*id, &it.record))));
-        found.into_iter().for_each(|(id, stored)| visit(id, stored));
+        let records = Vec::from_iter(found.iter().map(|(id, it)| (*id, Summary::of(*id, &it.0.record))));
+        found.into_iter().for_each(|(id, Printed(stored, _))| visit(id, stored));
         let has_more = read != span && records.len() > 1;
         Some((records, has_more))
     }

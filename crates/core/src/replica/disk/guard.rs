@@ -7,12 +7,10 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use super::Stored;
 use super::prints::Prints;
-use super::rows::Rows;
-use crate::types::{Fetch, Id, Span, StoreError, Summary, Table, codec, kept};
+use super::rows::{Printed, Rows};
+use crate::types::{Fetch, Id, Span, StoreError, Summary, Table, kept};
 
 /// One step ends after about so many bytes, which is more than any one record.
 const STEP_LEN: usize = 2 << 20;
@@ -25,37 +23,24 @@ struct Unread {
     summary: Summary,
 }
 
+#[derive(Default)]
 pub(super) struct Guard {
-    key: u64,
     /// By their first IDs.
     unread: BTreeMap<Id, Unread>,
     prints: Prints,
 }
 
 impl Guard {
-    pub fn new(key: u64) -> Guard {
-        Guard { key, unread: BTreeMap::new(), prints: Prints::default() }
-    }
-
     pub fn expect(&mut self, bucket: Span, summary: Summary) {
         if (summary.count, summary.sum) != (0, 0) {
             self.unread.insert(bucket.first, Unread { rest: bucket, summary });
         }
     }
 
-    /// It leaves the sum out, which a record may gain in memory.
-    pub fn print(&self, Stored { record, stamp, generation, copied_at, .. }: &Stored) -> u32 {
-        let rest = (record.version, record.kind, &record.trail, stamp, generation, copied_at);
-        let seed = codec::with_encoded(&rest, |rest| xxh3_64_with_seed(&rest, self.key));
-        [&record.key, &record.value].iter().fold(seed, |seed, it| xxh3_64_with_seed(it, seed)) as u32
-    }
-
-    /// For a record that this run has written, or hashed for the index. Returns its print.
-    pub fn note(&mut self, id: Id, stored: Option<&Stored>) -> Option<u32> {
+    /// For a record that this run has written, or hashed for the index.
+    pub fn note(&mut self, id: Id, print: Option<u32>) {
         debug_assert!(self.first_unread(Span::point(id)).is_none(), "a key was written before it was read");
-        let print = stored.map(|stored| self.print(stored));
         self.prints.set(id, print);
-        print
     }
 
     pub fn has_record(&self, id: Id) -> bool {
@@ -64,7 +49,7 @@ impl Guard {
 
     /// The IDs of a span's records, if this run has read them all.
     pub fn ids(&self, span: Span) -> Option<Vec<Id>> {
-        self.first_unread(span).is_none().then(|| self.prints.ids(span).collect())
+        self.first_unread(span).is_none().then(|| self.prints.within(span).map(|(id, _)| id).collect())
     }
 
     fn first_unread(&self, span: Span) -> Option<Id> {
@@ -77,9 +62,9 @@ impl Guard {
         while let Some(first) = self.first_unread(span) {
             let Unread { rest, mut summary } = self.unread[&first];
             let (found, read) = scan(rows, Fetch::records(rest, STEP_RECORDS, STEP_LEN))?;
-            for (id, stored) in &found {
+            for (id, Printed(stored, print)) in &found {
                 summary = summary.minus(Summary::of(*id, &stored.record));
-                self.prints.set(*id, Some(self.print(stored)));
+                self.prints.set(*id, Some(*print));
             }
             if let Some(rest) = rest.without(read).next() {
                 self.unread.insert(first, Unread { rest, summary });
@@ -110,33 +95,35 @@ impl Guard {
         is_kept
     }
 
-    /// With its print. `None` while it is fetched.
-    pub fn record(&mut self, rows: &mut Rows, id: Id) -> Option<Option<(Stored, u32)>> {
+    /// `None` while it is fetched.
+    pub fn record(&mut self, rows: &mut Rows, id: Id) -> Option<Option<Stored>> {
         self.vet(rows, Span::point(id))?;
-        let stored: Option<Stored> = rows.record(Table::Records, id)?;
-        let print = stored.as_ref().map(|it| self.print(it));
+        let (stored, print) = rows.record(Table::Records, id)?.map(|Printed(it, print)| (it, print)).unzip();
         let is_kept = self.check(rows, id, print);
-        Some(stored.zip(print).filter(|_| is_kept))
+        Some(stored.filter(|_| is_kept))
     }
 
     /// The records of a fetch, and the part of its span that they cover. `None` while they are fetched.
-    pub fn records(&mut self, rows: &mut Rows, fetch: Fetch) -> Option<(Vec<(Id, Stored)>, Span)> {
+    pub fn records(&mut self, rows: &mut Rows, fetch: Fetch) -> Option<(Found, Span)> {
         self.vet(rows, Span::point(fetch.span.first))?;
         let (mut found, read) = scan(rows, fetch)?;
         self.vet(rows, read)?;
-        if found.len() < self.prints.count(read) && kept("records-match-their-prints") {
+        let prints = found.iter().map(|(id, Printed(_, print))| (*id, *print));
+        if !prints.eq(self.prints.within(read)) && kept("records-match-their-prints") {
+            found.retain(|(id, Printed(_, print))| self.check(rows, *id, Some(*print)));
             note_altered(rows, read);
         }
-        found.retain(|(id, stored)| self.check(rows, *id, Some(self.print(stored))));
         Some((found, read))
     }
 }
 
-fn scan(rows: &mut Rows, fetch: Fetch) -> Option<(Vec<(Id, Stored)>, Span)> {
+type Found = Vec<(Id, Printed<Stored>)>;
+
+fn scan(rows: &mut Rows, fetch: Fetch) -> Option<(Found, Span)> {
     let (mut found, mut len, mut read) = (Vec::new(), 0, fetch.span);
-    rows.scan_records(fetch, |id, stored: Stored| {
-        len += stored.record.len();
-        found.push((id, stored));
+    rows.scan_records(fetch, |id, row: Printed<Stored>| {
+        len += row.0.record.len();
+        found.push((id, row));
         if found.len() < fetch.limit && len < fetch.len_max {
             return ControlFlow::Continue(());
         }

@@ -24,19 +24,12 @@ impl Prints {
         Some(run[place(run, id).ok()?].1)
     }
 
-    pub fn ids(&self, span: Span) -> impl Iterator<Item = Id> {
-        let runs = self.0.range(..span.first).next_back().into_iter().chain(self.0.range(span.range()));
-        let ids = runs.flat_map(|(_, run)| run).map(|(id, _)| Id(u128::from_be_bytes(*id)));
-        ids.filter(move |id| span.contains(*id))
-    }
-
-    pub fn count(&self, span: Span) -> usize {
+    pub fn within(&self, span: Span) -> impl Iterator<Item = (Id, u32)> {
         let before = self.0.range(..span.first).next_back();
-        let within = |(_, run): (_, &Vec<Entry>)| {
-            place(run, span.last).map_or_else(|end| end, |last| last + 1)
-                - place(run, span.first).unwrap_or_else(|at| at)
-        };
-        before.into_iter().chain(self.0.range(span.range())).map(within).sum()
+        let first = before.map_or(&[][..], |(_, run)| &run[place(run, span.first).unwrap_or_else(|at| at)..]);
+        let entries = first.iter().chain(self.0.range(span.range()).flat_map(|(_, run)| run));
+        let entries = entries.map(|(id, print)| (Id(u128::from_be_bytes(*id)), *print));
+        entries.take_while(move |(id, _)| *id <= span.last)
     }
 
     pub fn set(&mut self, id: Id, print: Option<u32>) {
@@ -75,7 +68,6 @@ fn prints_are_kept_as_a_tree_would_keep_them() {
         let first = Id(rng.u128(..1000));
         let span = Span::new(first, Id(first.0 + rng.u128(..300)));
         assert_eq!(prints.get(first), tree.get(&first).copied());
-        assert!(prints.ids(span).eq(tree.range(span.range()).map(|(id, _)| *id)));
-        assert_eq!(prints.count(span), tree.range(span.range()).count());
+        assert!(prints.within(span).eq(tree.range(span.range()).map(|(id, print)| (*id, *print))));
     }
 }

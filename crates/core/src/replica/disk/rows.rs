@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::altered::Raw;
 use super::fetches::Fetches;
@@ -17,6 +18,8 @@ pub(crate) struct Barrier(u64);
 
 pub(crate) struct Rows {
     store: Box<dyn Store>,
+    /// Of this run's prints.
+    pub(super) key: u64,
     open: BTreeMap<Row, Option<Bytes>>,
     open_len: usize,
     syncing: Option<Batch>,
@@ -30,10 +33,34 @@ pub(crate) fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Result<T, StoreE
     minicbor::decode(bytes).map_err(|error| StoreError::Damaged(error.to_string()))
 }
 
+/// A row, and the print of its bytes.
+pub(super) struct Printed<T>(pub T, pub u32);
+
+fn print(row: &[u8], key: u64) -> u32 {
+    xxh3_64_with_seed(row, key) as u32
+}
+
+pub(crate) trait FromRow: Sized {
+    fn from_row(bytes: &[u8], key: u64) -> Result<Self, StoreError>;
+}
+
+impl<T: for<'a> Decode<'a, ()>> FromRow for T {
+    fn from_row(bytes: &[u8], _: u64) -> Result<T, StoreError> {
+        decode(bytes)
+    }
+}
+
+impl<T: FromRow> FromRow for Printed<T> {
+    fn from_row(bytes: &[u8], key: u64) -> Result<Printed<T>, StoreError> {
+        Ok(Printed(T::from_row(bytes, key)?, print(bytes, key)))
+    }
+}
+
 impl Rows {
-    pub fn new(store: Box<dyn Store>) -> Rows {
+    pub fn new(store: Box<dyn Store>, key: u64) -> Rows {
         Rows {
             store,
+            key,
             open: BTreeMap::new(),
             open_len: 0,
             syncing: None,
@@ -62,7 +89,7 @@ impl Rows {
     }
 
     /// `None` while the row is fetched.
-    pub fn record<T: for<'a> Decode<'a, ()>>(&mut self, table: Table, id: Id) -> Option<Option<T>> {
+    pub fn record<T: FromRow>(&mut self, table: Table, id: Id) -> Option<Option<T>> {
         let (row, span) = (Row { table, id }, Span::point(id));
         let read = match self.unsynced(row) {
             Some(unsynced) => Ok(unsynced.clone()),
@@ -76,12 +103,12 @@ impl Rows {
                 })?
             }
         };
-        Some(self.note(read).flatten().and_then(|bytes| self.note(decode(&bytes))))
+        Some(self.note(read).flatten().and_then(|bytes| self.note(T::from_row(&bytes, self.key))))
     }
 
     /// Visits records until `visit` breaks, which should be about where `fetch` ends. `None` while they are fetched,
     /// though the first may have been visited.
-    pub fn scan_records<T: for<'a> Decode<'a, ()>>(
+    pub fn scan_records<T: FromRow>(
         &mut self,
         fetch: Fetch,
         mut visit: impl FnMut(Id, T) -> ControlFlow<()>,
@@ -110,7 +137,7 @@ impl Rows {
     }
 
     /// It may wait for the device, so it is for a node that starts.
-    pub fn scan<T: for<'a> Decode<'a, ()>>(
+    pub fn scan<T: FromRow>(
         &mut self,
         table: Table,
         span: Span,
@@ -119,7 +146,7 @@ impl Rows {
         self.scan_with(table, span, visit, |store, visit| Some(store.scan(table, span, visit)));
     }
 
-    fn scan_with<T: for<'a> Decode<'a, ()>>(
+    fn scan_with<T: FromRow>(
         &mut self,
         table: Table,
         span: Span,
@@ -139,7 +166,7 @@ impl Rows {
         let mut flow = ControlFlow::Continue(());
         let mut emit = |id: Id, bytes: &Option<Bytes>| {
             if let (Some(bytes), true) = (bytes, flow.is_continue()) {
-                flow = decode(bytes).map(|value| visit(id, value)).unwrap_or_else(|error| {
+                flow = T::from_row(bytes, self.key).map(|value| visit(id, value)).unwrap_or_else(|error| {
                     damage = Err(error);
                     ControlFlow::Break(())
                 });
@@ -180,6 +207,14 @@ impl Rows {
 
     pub fn put<T: Encode<()>>(&mut self, table: Table, id: Id, value: &T) {
         self.put_raw(table, id, codec::encode(value).into());
+    }
+
+    /// Returns the row's print.
+    pub fn put_printed<T: Encode<()>>(&mut self, table: Table, id: Id, value: &T) -> u32 {
+        let bytes = codec::encode(value);
+        let print = print(&bytes, self.key);
+        self.put_raw(table, id, bytes.into());
+        print
     }
 
     pub fn put_raw(&mut self, table: Table, id: Id, bytes: Bytes) {
