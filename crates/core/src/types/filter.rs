@@ -92,7 +92,8 @@ impl<'a> Sieve<'a> {
     }
 
     pub fn passes(&mut self, id: Id, record: &Record) -> bool {
-        record.key.starts_with(self.prefix)
+        // An empty slice may point at no page, where `memcmp` is slow.
+        (self.prefix.is_empty() || record.key.starts_with(self.prefix))
             && !is_reserved(&record.key)
             && (self.known.is_empty() || !self.holds_back(id, record))
     }
