@@ -26,6 +26,10 @@ impl<T: for<'b> Decode<'b, ()>> EncodedList<T> {
         self.len as usize
     }
 
+    pub fn encoded_len(&self) -> usize {
+        self.items.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }

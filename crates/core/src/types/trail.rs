@@ -205,6 +205,10 @@ impl Trail {
         self.notes.len()
     }
 
+    pub(super) fn notes_len(&self) -> usize {
+        self.notes.encoded_len()
+    }
+
     /// `own` is its record's version.
     pub(super) fn notes(&self, own: Version) -> impl Iterator<Item = Note> {
         self.notes.iter().map(move |brief| self.spell_out(brief, own))

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 
 use super::*;
-use crate::types::{Ballot, Boot, Roster, RosterInfo, Row, Version, test_peer};
+use crate::types::{Ballot, Boot, Roster, RosterInfo, Row, Trail, Version, test_peer};
 
 const WARM_LEN_MAX: usize = 16 << 20;
 
@@ -164,6 +164,20 @@ fn a_long_record_gets_its_own_bucket_with_no_read() {
         assert_eq!(case.expected(bucket).count, 1);
     }
     assert_eq!(case.disk.summary(Span::ALL), Some(case.expected(Span::ALL)));
+}
+
+#[test]
+fn the_cache_counts_what_short_records_take_beside_their_bytes() {
+    let mut case = Case::new(false, 128);
+    case.disk.tuning.disk_cache_budget = 100_000;
+    for number in 0..2000 {
+        let record = Record::new("k".into(), "v".into(), Version { boot: Boot(1), serial: 1 });
+        let record = record.with_trail(Trail::default(), Vec::new());
+        case.disk.replace_record(id(number), None, Some((Stamp::default(), record)));
+        case.disk.cell(id(number));
+        let each = 2 * size_of::<(Id, Cached)>() + size_of::<Stored>() + size_of::<Trail>();
+        assert!(case.disk.cached_records().count() * each <= 2 * 100_000);
+    }
 }
 
 #[test]
