@@ -144,6 +144,7 @@ fn id(number: u32) -> Id {
 #[test]
 fn a_cold_bucket_is_split_when_its_fetch_ends() {
     let mut case = Case::new(true, 128);
+    (0..40).for_each(|number| case.write(id(number), Some(10)));
     for number in 0..40 {
         case.write(id(number), Some(100_000));
         case.rest(true);
@@ -183,6 +184,7 @@ fn the_cache_counts_what_short_records_take_beside_their_bytes() {
 #[test]
 fn a_summary_that_was_cold_is_ready_later_though_its_bucket_never_fits_in_memory() {
     let (mut case, span) = (Case::new(true, 128), Span::new(Id(1 << 125), Id(7 << 125)));
+    (0..60).for_each(|number| case.write(id(number), Some(10)));
     for number in 0..60 {
         case.write(id(number), Some(1_000_000));
         case.rest(false);
