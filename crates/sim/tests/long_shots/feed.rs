@@ -389,15 +389,22 @@ fn a_start_that_outlasts_its_request_carries_on_and_takes_no_range_for_down() ->
 }
 
 #[test]
-fn nothing_is_read_for_a_client_that_only_has_a_cursor_until_it_is_back() -> Checked {
+fn nothing_is_read_for_a_client_that_only_has_a_cursor_for_keys_until_it_is_back() -> Checked {
     on_some_seeds(8, settings(), |ring| {
-        let cursor = follow(ring, 0, None)?.cursor;
+        let keys = |ring: &mut Ring, start| -> Checked<Changes> {
+            let interest = Interest { keys_only: true, ..Interest::default() };
+            let reply = ring
+                .ask(0, Request::Follow(Follow { client: 0, start, interest, limit: 9, continues: false }))?;
+            let Ok(Response::Changes(Ok(changes))) = reply else { panic!("{reply:?}") };
+            Ok(changes)
+        };
+        let cursor = keys(ring, FeedStart::Now)?.cursor;
         ring.run_for(SECOND)?;
         let polls = count(ring, |message| matches!(message, Message::Orderer(ToOrderer::Poll(_))).into());
         ring.fill(1)?;
         ring.run_for(3 * SECOND)?;
         assert_eq!(polls(), 0);
-        assert_eq!(follow(ring, 0, Some(&cursor))?.records.len(), 1);
+        assert_eq!(keys(ring, FeedStart::At(cursor))?.records.len(), 1);
         Ok(())
     })
 }

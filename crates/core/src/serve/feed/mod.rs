@@ -60,7 +60,6 @@ enum State {
     Away {
         cursor: Option<Cursor>,
         since: Time,
-        /// It may want no more than that cursor, as an import does. Nothing is read for it until it is back.
         has_only_started: bool,
     },
 }
@@ -280,8 +279,10 @@ impl Feed {
 }
 
 impl Session {
+    /// A client that asks for no values may want no more than its first cursor, as an import does.
     fn is_read_for(&self) -> bool {
-        !matches!(self.state, State::Away { has_only_started: true, .. })
+        !(self.follower.interest.keys_only
+            && matches!(self.state, State::Away { has_only_started: true, .. }))
     }
 
     fn away_since(&self) -> Option<Time> {
