@@ -1,5 +1,7 @@
 # Bulk work, and what stops it
 
+> Superseded in part by [Cheaper rows](../decisions/cheaper-rows.md).
+
 Three runs each of `bench/loopback.py` on a quiet 32-core AMD EPYC machine, in turn with `030ce414`. Records have 500 bytes.
 
 | records a second: median (range) | `030ce414` | with [bundles](../decisions/bundles.md) |

@@ -29,7 +29,6 @@ Several new tests were never seen to fail without their fixes, among them the tr
 ## Not run
 
 - A burst of 20,000 joins, or of 2,000 into a loaded ring. The largest were 150 on real processes, and 3,000 in the simulator.
-- Any timing of this code against 0.5.0. A record is 5 bytes longer on the wire, a postmark to a fellow 5 to 7, and a read is hashed once more.
 - The README's test command on 2 cores.
 - A campaign of fresh seeds, the fault suite at full size, and most of the older cases.
 

@@ -1,0 +1,67 @@
+# Cheaper rows: long imports, short exports and the cache
+
+**Problem.** Against 0.4.1, release 0.5.0 [imported 64 KiB values and exported short ones more slowly](../figures/bulk-work.md#two-that-are-slower-than-041), and took more memory.
+No check was to be weakened for that, so a row is still hashed with SHA-256 whenever it is read.
+
+Unless they say otherwise, figures are of `bench/loopback.py` with three nodes on five cores of a very crowded machine, three runs of each build in turn. So they are of processor time.
+
+## Imports of 64 KiB values
+
+A profile showed eight hashes of each value, where three nodes need three. The others were of rows that were read back.
+
+| µs a record on the three protocol threads | runs |
+| --- | --- |
+| 0.4.1 | 455, 421, 349 |
+| Before | 933, 772, 582 |
+| **With both changes** | 418, 321, 340 |
+
+| each alone | before | after |
+| --- | --- | --- |
+| **Nothing is read ahead for an import's cursor.** It asks for one in case it is killed. The node took it for a follower, and for 10 s each orderer read back all that was written. Measured as the old build's import of a pipe, with a checkpoint and without. | 706, 703, 774 | 601, 539, 568 |
+| **A bucket is split with no read** if the new record is alone in its half, as its summary is at hand. A bucket holds one value of over 48 KiB, so each such write split one. Measured with no checkpoint, and with the changes below. | 601, 539, 568 | 366, 456, 417 |
+
+Values of 8 to 48 KiB still have some rows read at each split. A table of summaries in memory would spare those, at 100 bytes a record.
+
+**Wrong at first.** The feed's change was made for every new follower. One story failed, and others that test the queue would have passed with nothing in it. A follower of values also needs those polls for its replaced values. So it is now only for a client that asks for no values.
+
+## Exports of 20-byte values
+
+The profile is flat. These are shares of all the nodes' time before:
+
+| work | % | now |
+| --- | --- | --- |
+| Encoding each decoded row again for its print, and looking that up | 11 | **The print is of the row's own bytes,** and a scan's are compared in one pass. That also covers the sum and the hallmark. The cache has a hash of its own. |
+| Printing a version with its zeros | 3 | By a table |
+| Comparing a key with an empty prefix | 3 | Skipped. `memcmp` took that long for no bytes, most likely as an empty slice points at no page. |
+| SHA-256: at the disk, off the wire and at the port | 12 | Kept |
+| The rest of decoding a row | 14 | Kept |
+
+Together, all nodes' time fell from 2.9 to 4.5 µs a record, with a median of 3.6, to 2.7 to 3.7, with 3.1, in six exports each. 0.4.1 took 1.7 to 3.3, with 2.2.
+The rest of that gap is the three hashes and a longer row. To skip the hash where a print matches would save a third of it. But memory that flips before a row is encoded would then go unseen at its own node, and each reader would refuse the page for up to a week.
+
+## Memory
+
+A sampling allocator showed what was alive, beside the resident size.
+
+| MiB, in `ringkeep-load bench memory` with 700,000 records | at the peak | at rest |
+| --- | --- | --- |
+| The program's own pages, which the system can drop and a machine's nodes share | 25 | 25 |
+| Prints | 15 | 15 |
+| All else that is alive: the cache, journals' indexes, buckets, and writes in flight | 15 to 29 | 10 to 18 |
+| Kept by the allocator, or in half-empty pages | 25 to 35 | 23 to 28 |
+
+**The record cache took 58 MiB, where 32 are documented,** while keys were deleted in bulk. It counted 300 bytes for an entry, but a slot of its table had 240, half of them were empty, and a trail's 200 or more were not counted.
+Rows are now boxed, and counted in full. The peak of `delete --from` with 200,000 keys fell from 158, 171 and 148 MiB to 128, 124 and 131, with no change in processor time. The cache holds about a fifth fewer records of 500 bytes.
+
+| tried | result |
+| --- | --- |
+| Prints in runs of one capacity, as growing ones seemed likely to leave half-empty pages in each size | A wrong guess. Alone in a process, both take 24 to 25 resident bytes for each. Not kept. |
+| The allocator gives pages back after 25 ms, and not 1 s | The median peak fell from 93 and 90 MiB to 77, and an import's from 134 to 106. But page faults doubled, and imports took 12% more processor time and exports 40%. Not kept. |
+| After 0, 100 or 250 ms | 73, 84 and 79 MiB, in one run each, but the highest node had 95, 84 and 125. |
+| Pages are reclaimed across threads, and none is retained | 83, and 109 for the highest |
+
+**What stands in the way.** An idle node has 4 to 5 MiB of its own, so 24 MiB needs a smaller program, or one whose busy code lies together: 20 of its 25 MB of code are mapped, as the system maps 64 KiB around each page that is used.
+A peak of 64 MiB leaves 24 beside the program and the prints, which is what else is alive with no slack at all.
+
+**Tests.** `a_long_record_gets_its_own_bucket_with_no_read`, `the_cache_counts_what_short_records_take_beside_their_bytes`, and the story `nothing_is_read_for_a_client_that_only_has_a_cursor_for_keys_until_it_is_back`.
+Two tests of cold buckets wrote only new long records, which are no longer read. Their keys now first have short values, so that they test what they did.
