@@ -21,8 +21,8 @@ use super::Env;
 use super::agenda::{Agenda, Timed};
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::Due;
-use crate::types::{Answer, Id, Neighbourhood, Sender, Time, Vote, Written};
-use crate::wire::{Command, Outcome, Report};
+use crate::types::{Answer, Failure, Id, Neighbourhood, Sender, Time, Vote, Written};
+use crate::wire::{Command, Message, Outcome, Report, ToOrderer};
 
 /// The forwards under way, by their tags. Every one is done by its deadline.
 pub(super) struct Forwards<Caller> {
@@ -113,6 +113,9 @@ impl<Caller: Clone> Forwards<Caller> {
                 self.tags.remove(&serial);
                 env.cx.budget.withdraw(serial);
             }
+            if matches!(answer, Err(Failure::OutcomeUnknown)) {
+                take_back(env, &forward.serials);
+            }
             self.finish(caller, &forward, answer);
         }
     }
@@ -177,4 +180,10 @@ impl<Caller: Clone> Forwards<Caller> {
     pub fn next_timer(&self) -> Time {
         self.open.next_timer()
     }
+}
+
+/// A copy from this very round has yet to reach the budget, where it could wait until after the deadline.
+fn take_back(env: &mut Env, serials: &[u64]) {
+    let is_copy = |it: &mut Message| matches!(it, Message::Orderer(ToOrderer::Submit(it)) if serials.contains(&it.serial));
+    env.cx.outbox.retain(|_, messages| messages.extract_if(.., is_copy).count() == 0 || !messages.is_empty());
 }

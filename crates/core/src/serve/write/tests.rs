@@ -92,6 +92,12 @@ fn only_a_write_that_was_sent_can_end_in_doubt() {
 }
 
 #[test]
+fn no_copy_of_a_write_leaves_once_it_has_ended_unknown() {
+    let mut case = Case::begin(Change::Delete, true);
+    assert_eq!((case.expire(), case.submit()), (failed(Failure::OutcomeUnknown), None));
+}
+
+#[test]
 fn the_same_attempt_goes_again_at_once_and_then_at_each_timeout() {
     let (mut case, first) = Case::put();
     for is_spare in [true, false] {
