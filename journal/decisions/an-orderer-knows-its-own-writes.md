@@ -1,5 +1,7 @@
 # An orderer knows its own writes
 
+> Superseded by [Sums that fellows can check](sums-that-fellows-can-check.md), as to the fix that is sketched at the end.
+
 **Problem.** A restarted member has a state that its orderer does not remember. Either the orderer [was put back](../bugs/a-forks-report-lost-the-write.md), or the member's disk was edited.
 To end the orderer's run lets a made-up write win, and to go on loses a true one.
 
