@@ -1,5 +1,9 @@
 # The late writes that are left
 
+> Superseded by [A member's steps back count against writes](a-members-retreats-count.md), as to slow clocks.
+> Superseded by [A range moved onto paused nodes](../bugs/a-range-moved-onto-paused-nodes.md), as to moves.
+> Superseded by [Two equal pauses, measured](two-equal-pauses-measured.md), as to those.
+
 A reading of 0.5.0 listed four more ways for a write to begin late. [A fifth](../bugs/the-ring-forgot-a-pause.md) was shown on real processes, and is mended.
 
 ## A break that is over a minute old: mended

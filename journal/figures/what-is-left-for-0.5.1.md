@@ -6,12 +6,10 @@
 
 | what | where it stands |
 | --- | --- |
-| Old members serve behind a cut | The limit was refuted. [A lease](../decisions/a-lease-would-stop-old-members.md) is described, and not modelled. |
+| Old members serve behind a cut | A lease was modelled. It ends the wrong answer and breaks promise 9, [as any rule must](../decisions/no-lease-keeps-promise-9.md) that still lets a range be recovered. |
 | `erase` exits 0 after a broken-off leave, or after 64 neighbours have gone | No fix was tried. |
 | `recover` through a cut-off third; a gateway that goes unnamed behind a cut | No fix was tried. |
-| Late writes: slow clocks, two equal pauses, a move onto paused nodes | [The options](../decisions/late-writes-that-are-left.md) were reasoned about, and one was run. |
-| A write that is made up on a stopped disk | Still listed as a limit, though a second reader refuted it. [A fix](../decisions/an-orderer-knows-its-own-writes.md) is sketched. |
-| An orderer that is put back between a seal's quorum and its withdrawal | The model's scenario was split twice. No part ended, and none found a fault. |
+| A write that is made up on a stopped disk | [Two designs were modelled](../decisions/sums-that-fellows-can-check.md). Either would tell a made-up put, and neither a delete. None is built. |
 | A changed program names a roster for any span; a called-off order is replayed | [The list](../decisions/what-one-node-can-change.md) has these, and the other entries that have no guard. Messages to entry nodes, the clock and the overlay are not yet classed. |
 
 The promises gained two lines that a second reader called new limits: a cache stays while its range has no quorum, and a set-aside record stays until it is removed. Both keep last copies, against promise 3's two days.

@@ -23,6 +23,7 @@ pub mod logbook;
 pub mod lore;
 pub mod made_up;
 mod member;
+pub mod moving;
 mod orderer;
 pub mod pauses;
 pub mod postmarks;

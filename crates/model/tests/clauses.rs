@@ -316,6 +316,14 @@ fn a_write_begins_late_if_a_seal_outruns_a_doubt_or_a_break() {
 }
 
 #[test]
+fn a_move_onto_paused_nodes_begins_a_write_late_without_either_clause() {
+    for clause in ["a-move-settles-a-later-time", "a-warned-member-vouches-for-no-move"] {
+        let finding = ringkeep_model::moving::explore(3, 3, move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "safe without {clause}");
+    }
+}
+
+#[test]
 fn two_pauses_in_turn_hide_a_deadline_unless_a_write_loses_its_unchecked_time() {
     let finding =
         ringkeep_model::pauses::explore(3, || remove_clause(Some("a-write-loses-its-unchecked-time")));

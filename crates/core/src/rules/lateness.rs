@@ -11,12 +11,14 @@
 use std::time::Duration;
 
 use crate::types::{Boot, Id, Span, kept, least_elsewhere, majority};
-use crate::wire::{Break, Date, Outset, Rank, RingTime, Timeline, TimelineName};
+use crate::wire::{Break, Date, Outset, Rank, Retreat, RingTime, Timeline, TimelineName};
 
 /// Half of the last second, in which the ports begin no write.
 pub const LEAD_UNHEEDED_MICROS: i64 = 500_000;
 /// Another host agrees with an idle node's clock well within this.
 pub const CALM_SPELL_MAX: Duration = Duration::from_secs(3);
+/// A write is not judged by one member's clock until it is so old, or one that runs wild could refuse them all.
+pub const AGE_UNHURRIED: Duration = Duration::from_secs(1);
 /// They travel with every answer about the time.
 const BREAKS_MAX: usize = 8;
 
@@ -49,9 +51,23 @@ impl Date {
         RingTime(self.begin_by.0.wrapping_sub(u64::from(self.left_ms) * 1000))
     }
 
+    /// Whether it has passed for a member that has made these `retreats`. That member's clock may be the only right one.
+    pub fn is_past_without(&self, retreats: &[Retreat], now: RingTime) -> bool {
+        let arrived =
+            RingTime(self.made_at().0.wrapping_sub(u64::from(self.age_ms.map_or(0, u32::from)) * 1000));
+        let since = retreats.iter().filter(|it| it.to.lead_over(arrived) > 0);
+        let steps = since.map(|it| i64::from(it.by_ms) * 1000);
+        // It may have gained as much again since its last.
+        let given_back = steps.clone().sum::<i64>() + steps.max().unwrap_or(0);
+        given_back > 0
+            && given_back >= self.begin_by.lead_over(now)
+            && now.lead_over(arrived) >= AGE_UNHURRIED.as_micros() as i64
+            && kept("a-members-retreats-count-against-writes")
+    }
+
     /// Whether its sender may have had the write applied, under another ID, and forgotten that.
     pub fn is_stale(&self, now: RingTime) -> bool {
-        self.way_ms_max.is_some_and(|max| now.lead_over(self.made_at()) > i64::from(max) * 1000)
+        self.way_ms_max.is_some_and(|max| now.lead_over(self.made_at()) > i64::from(max.get()) * 1000)
             && kept("a-stale-date-is-refused")
     }
 }
@@ -230,4 +246,15 @@ pub fn is_vouched_for(members: impl ExactSizeIterator<Item = bool>) -> bool {
 pub fn may_seal(is_in_doubt: bool, know_its_breaks: impl ExactSizeIterator<Item = bool>) -> bool {
     (!is_in_doubt || !kept("a-doubt-holds-a-seal"))
         && (is_vouched_for(know_its_breaks) || !kept("a-break-is-known-before-a-seal"))
+}
+
+/// The nodes that a range moves onto may have been paused while a write was saved without them, and would vouch for the
+/// lagging time. So a member that has heard of a later time, and has not taken it, is proven no longer as its range moves.
+pub fn move_ends_proof(has_heard_later_time: bool) -> bool {
+    has_heard_later_time && kept("a-move-settles-a-later-time")
+}
+
+/// One that has yet to hear of the move learns of it from the member that asks it to vouch.
+pub fn declines_to_vouch(has_heard_later_time: bool, has_asker_moved: bool) -> bool {
+    has_heard_later_time && has_asker_moved && kept("a-warned-member-vouches-for-no-move")
 }

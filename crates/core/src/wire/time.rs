@@ -1,5 +1,7 @@
 //! The ring's clock on the wire: how nodes compare it, and how a write is dated by it.
 
+use std::num::NonZeroU32;
+
 use minicbor::{Decode, Encode};
 
 use crate::types::{Boot, Span};
@@ -63,6 +65,10 @@ pub enum TimeCheck {
         #[n(3)] seated: Option<Vec<Boot>>,
         /// From 0.5.1 on. No member's poll reaches a gateway, so it must be told of breaks.
         #[n(4)] is_gateway: Option<bool>,
+        /// From 0.5.1 on, for fellows, the oldest first. It wants no answer then.
+        #[n(5)] retreats: Option<Vec<Retreat>>,
+        /// From 0.5.1 on, if the answer may have to vouch, and one of the sender's ranges has lately moved.
+        #[n(6)] has_moved: Option<bool>,
     },
     /// A clock that no peer has yet `set` goes by its machine's wall clock.
     #[n(1)] Tell {
@@ -82,8 +88,37 @@ pub enum TimeCheck {
 impl TimeCheck {
     /// It is part of no poll.
     pub fn bare_question(is_gateway: bool, timeline: Option<Timeline>) -> TimeCheck {
-        TimeCheck::Ask { nonce: 0, standing: None, timeline, seated: None, is_gateway: Some(is_gateway) }
+        TimeCheck::outside_polls(is_gateway, timeline, None)
     }
+
+    pub fn word_of(retreats: Vec<Retreat>) -> TimeCheck {
+        TimeCheck::outside_polls(false, None, Some(retreats))
+    }
+
+    fn outside_polls(
+        is_gateway: bool,
+        timeline: Option<Timeline>,
+        retreats: Option<Vec<Retreat>>,
+    ) -> TimeCheck {
+        let is_gateway = Some(is_gateway);
+        TimeCheck::Ask {
+            nonce: 0,
+            standing: None,
+            timeline,
+            seated: None,
+            is_gateway,
+            retreats,
+            has_moved: None,
+        }
+    }
+}
+
+/// A step back to the time of most hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Retreat {
+    #[n(0)] pub to: RingTime,
+    #[n(1)] pub by_ms: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
@@ -107,7 +142,9 @@ pub struct Date {
     #[n(3)] pub outset: Option<Outset>,
     /// If it seems to take longer on its way, the sender may have been put back to before it first sent this write.
     /// `None` once the sender has checked its clock since the write got its ID.
-    #[n(4)] pub way_ms_max: Option<u32>,
+    #[n(4)] pub way_ms_max: Option<NonZeroU32>,
     /// That of the roster by which the sender has allowed for a cut, if its orderer must know. From the switch on.
     #[n(5)] pub epoch: Option<u64>,
+    /// How long the write had been on the sender's machine, if that is over a tenth of a second. From 0.5.1 on.
+    #[n(6)] pub age_ms: Option<NonZeroU32>,
 }

@@ -78,11 +78,88 @@ fn pauses_that_are_each_too_short_to_heed_add_up() -> Checked {
 
 /// One member's clock is right, and looks just like one that runs fast.
 #[test]
+fn slow_clocks_on_all_hosts_but_one_begin_no_write_late() -> Checked {
+    for (deadline, percent) in [(10, 90), (10, 75), (10, 40), (10, 15), (4, 80), (4, 25)] {
+        let slow_down = |ring: &mut Ring, slow: &[usize], [_, also_slow]: [usize; 2]| {
+            slow.iter().chain([&also_slow]).for_each(|&m| ring.world.set_clock_rate(m, percent));
+            Ok(())
+        };
+        (0..6).try_for_each(|seed| hold_a_put(seed, deadline * SECOND, slow_down))?;
+    }
+    Ok(())
+}
+
+/// Every node sees what it would if the newer put had come well within the deadline.
+#[test]
 #[should_panic(expected = "a late write undid a newer one")]
-fn known_issue_slow_clocks_on_all_hosts_but_one_begin_a_write_late() {
-    let slow_down = |ring: &mut Ring, slow: &[usize], [_, also_slow]: [usize; 2]| {
-        slow.iter().chain([&also_slow]).for_each(|&m| ring.world.set_clock_rate(m, 75));
+fn stated_limit_slow_clocks_on_every_host_begin_a_write_late() {
+    let slow_down = |ring: &mut Ring, slow: &[usize], rest: [usize; 2]| {
+        slow.iter().chain(&rest).for_each(|&m| ring.world.set_clock_rate(m, 75));
         Ok(())
     };
-    (0..6).try_for_each(|seed| hold_a_put(seed, 10 * SECOND, slow_down)).unwrap()
+    hold_a_put(0, 10 * SECOND, slow_down).unwrap()
+}
+
+/// A change of orderer takes about as long.
+#[test]
+fn a_member_whose_clock_runs_fast_leaves_time_for_a_write_that_is_held_up() -> Checked {
+    for (seed, percent) in (0..6).flat_map(|seed| [(seed, 108), (seed, 150), (seed, 200)]) {
+        let (mut ring, key) = ring(seed, 0..6)?;
+        ring.world.set_clock_rate(MEMBERS[1 + seed as usize % 2], percent);
+        ring.run_for(20 * SECOND)?;
+        ring.world.screen(MEMBERS, is!(Orderer(Submit(_))));
+        let put = ring.begin_write(ENTRY, &key, true);
+        ring.run_for(2 * SECOND)?;
+        ring.world.lift_snares();
+        assert_eq!(ring.wait_for(&[put])?[0].as_ref().err(), None, "seed {seed} at {percent}%");
+    }
+    Ok(())
+}
+
+fn told_time(message: &Message) -> Option<u64> {
+    match message {
+        Message::Time(wire::TimeCheck::Tell { time, .. }) => Some(time.0),
+        Message::Time(wire::TimeCheck::Ask { standing, .. }) => standing.map(|it| it.time.0),
+        _ => None,
+    }
+}
+
+/// The members run on, and leave as the rest wake. Every check of the time between the two is lost.
+#[test]
+fn a_range_that_moves_onto_paused_nodes_begins_no_write_late() -> Checked {
+    for seed in 0..12 {
+        let (mut ring, key) =
+            ring_with(seed, 0..12, Settings { latency: Latency::Flat(5 * MS), ..settings() })?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        assert!(ring.put(gateway, &key)?.is_ok());
+        ring.world.snare([ORDERER], is!(Time(wire::TimeCheck::Tell { .. })));
+        let mid_pause = told_time(ring.await_snared(ORDERER)?[0].message()).unwrap() + 20 * SECOND;
+        let rest = Vec::from_iter((0..gateway).filter(|m| !MEMBERS.contains(m)));
+        rest.iter().chain([&gateway]).for_each(|&m| ring.world.freeze(m));
+        ring.begin_write(gateway, &key, true);
+        ring.run_for(30 * SECOND)?;
+        assert!(ring.put(ORDERER, &key)?.is_ok());
+        let newer = ring.version(ORDERER, &key)?;
+
+        ring.world.screen(rest.clone(), move |it| told_time(it).is_some_and(|time| time > mid_pause));
+        ring.world.screen(MEMBERS, move |it| told_time(it).is_some_and(|time| time < mid_pause));
+        rest.iter().for_each(|&m| ring.world.resume(m));
+        ring.run_for(500 * MS)?;
+        let leavers = MEMBERS.map(|m| ring.world.machines[m].id());
+        MEMBERS.into_iter().for_each(|m| ring.world.leave(m));
+        let has_moved = |ring: &mut Ring, m| {
+            ring.range_at(m, &key).is_some_and(|it| it.members.iter().all(|it| !leavers.contains(&it.id())))
+        };
+        ring.wait(|ring| rest.iter().any(|&m| has_moved(ring, m)))?;
+        ring.run_for(SECOND)?;
+        MEMBERS.into_iter().for_each(|m| ring.world.destroy(m));
+        ring.world.lift_snares();
+        ring.run_for(seed % 3 * 500 * MS)?;
+        ring.world.resume(gateway);
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.version(ENTRY, &key)?, newer, "a late write undid a newer one, on seed {seed}");
+        assert_eq!(ring.put(gateway, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
 }

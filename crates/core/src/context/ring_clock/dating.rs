@@ -1,8 +1,9 @@
 //! Dates a write at its entry node, and judges the date at its orderer.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
-use super::RingClock;
+use super::{RingClock, TOLERANCE};
 use crate::context::pace::RealTime;
 use crate::rules::lateness::lead_over_paused;
 use crate::types::{Id, Span, kept, least_elsewhere, ms, secs};
@@ -121,13 +122,18 @@ impl RingClock {
     pub fn date(&self, due: Due, now: RealTime) -> Option<Date> {
         let left = self.left(due, now);
         let error = self.sure_error(now).map(|error| error + (left - least_elsewhere(left)));
+        let in_millis = |time: Duration| NonZeroU32::new(time.as_millis() as u32);
         self.is_set().then_some(Date {
             begin_by: self.at(now + left),
             outset: Some(self.outset(due)),
             way_ms_max: (self.checked_at <= due.named_at)
-                .then(|| (WAY_TIME_UNREMARKED + due.sending_time).as_millis() as u32),
+                .then(|| WAY_TIME_UNREMARKED + due.sending_time)
+                .and_then(in_millis),
             left_ms: left.as_millis() as u32,
             epoch: None,
+            age_ms: Some(due.time_from_arrival.saturating_sub(left))
+                .filter(|age| *age > TOLERANCE && !left.is_zero())
+                .and_then(in_millis),
             // The receiver needs some of the time for its own error.
             error_ms: error
                 .filter(|error| *error < left / 2)
@@ -165,8 +171,15 @@ fn a_newer_writes_date_shows_that_an_older_one_is_late() {
     clock.start_from(crate::types::Mark(0), now);
     let mut left_of = |seconds: u64| {
         let begin_by = RingTime(seconds * 1_000_000);
-        let date =
-            Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None, epoch: None };
+        let date = Date {
+            begin_by,
+            outset: None,
+            way_ms_max: None,
+            left_ms: 5000,
+            error_ms: None,
+            epoch: None,
+            age_ms: None,
+        };
         clock.time_until(Id::MIN, &date, now).0.as_secs()
     };
     assert_eq!([left_of(5), left_of(60), left_of(5)], [5, 5, 0]);

@@ -6,6 +6,7 @@
 mod ages;
 mod agreements;
 mod dating;
+mod retreats;
 mod warnings;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use self::agreements::Agreements;
 pub(crate) use self::dating::Due;
 pub use self::dating::Waited;
+use self::retreats::Retreats;
 use super::config::Config;
 use super::pace::RealTime;
 use crate::rules::lateness::{self, GivenBack, LEAD_UNHEEDED_MICROS, may_lead_a_break, may_pass_a_break};
@@ -107,6 +109,7 @@ pub(crate) struct RingClock {
     given_up: Option<RingTime>,
     /// As of its last step back.
     given_back: (RealTime, GivenBack),
+    pub retreats: Retreats,
     agreements: Agreements,
     pub missed: Duration,
     /// How far ahead of its peers it may be, as it took their time from a slow answer.
@@ -124,6 +127,8 @@ pub(crate) struct RingClock {
     warning: Option<(RingTime, RealTime)>,
     /// The latest postmark from this clock's future, and when one last came.
     later_postmark: Option<(Postmark, RealTime)>,
+    /// Its ranges that have lately taken new members, and when, unless it has broken the time there since.
+    moves: Vec<(Span, RealTime)>,
     /// A write is late by that postmark, and waits for a poll of the fellows.
     pub wants_fellows: bool,
     /// When the last of those began.
@@ -136,7 +141,14 @@ pub(crate) struct RingClock {
 impl RingClock {
     pub fn new(config: &Config) -> RingClock {
         let (drain_time, lead_life) = (config.drain_time.min(DELIVERY_TIME), config.deadline + MEETING_TIME);
-        RingClock { drain_time, lead_life, tells_leads: config.requires_0_5, ..RingClock::default() }
+        let retreats = Retreats::kept_for(lead_life);
+        RingClock {
+            drain_time,
+            lead_life,
+            retreats,
+            tells_leads: config.requires_0_5,
+            ..RingClock::default()
+        }
     }
 
     pub fn at(&self, time: RealTime) -> RingTime {
@@ -200,6 +212,7 @@ impl RingClock {
     pub fn take_up(&mut self, name: TimelineName, now: RealTime) {
         (self.is_set, self.timeline) = (true, Timeline::named(name));
         (self.news, self.shown, self.given_up, self.agreements) = Default::default();
+        self.retreats = Retreats::kept_for(self.lead_life);
         self.setbacks += 1;
         self.void_own_writes(now);
         self.doubt = Some(Doubt {
@@ -238,6 +251,7 @@ impl RingClock {
         for adjacent in spans.chunk_by(|span, next| span.last.next() == next.first) {
             let span = Span { first: adjacent[0].first, last: adjacent[adjacent.len() - 1].last };
             self.timeline.add(Break { rank, span });
+            self.moves.retain(|(moved, _)| span.overlap(*moved) != Some(*moved));
             self.setbacks += 1;
         }
         self.note_breaks(|it| it == rank, now);
@@ -457,6 +471,7 @@ impl RingClock {
 
     pub fn note_step_back(&mut self, correction: i64, asked_at: RealTime, now: RealTime) {
         self.given_back = (now, self.given_back(correction, now));
+        self.retreats.add(Duration::from_micros(correction.unsigned_abs()), self.at(now));
         if self.given_back.1.loses_proof() {
             self.doubt_verdict(asked_at, now);
             self.is_proven = false;

@@ -2,8 +2,8 @@
 
 use super::RingClock;
 use crate::context::pace::RealTime;
-use crate::rules::lateness::LEAD_UNHEEDED_MICROS;
-use crate::types::kept;
+use crate::rules::lateness::{LEAD_UNHEEDED_MICROS, move_ends_proof};
+use crate::types::{Span, kept};
 use crate::wire::{Date, Postmark, RingTime, Timeline};
 
 impl RingClock {
@@ -71,6 +71,26 @@ impl RingClock {
         is_held
     }
 
+    /// Within a write's life, and this clock has not caught up.
+    pub fn has_heard_later_time(&self, now: RealTime) -> bool {
+        self.later_postmark.is_some_and(|(it, at)| now - at < self.lead_life && it.is_after(self.at(at)))
+    }
+
+    pub fn note_move(&mut self, span: Span, now: RealTime) {
+        if !kept("a-move-is-noted-by-the-clock") {
+            return;
+        }
+        self.moves.push((span, now));
+        if move_ends_proof(self.has_heard_later_time(now)) {
+            self.raise_doubt(now);
+            self.is_proven = false;
+        }
+    }
+
+    pub fn has_moved(&self, now: RealTime) -> bool {
+        self.moves.last().is_some_and(|(_, at)| now - *at < self.lead_life)
+    }
+
     /// For a poll of the fellows. To pass over a later time forgets it, just as a step back does.
     pub fn pass_over_warnings(&mut self, asked_at: RealTime, now: RealTime) {
         let is_behind = self.latest(now).lead_over(self.at(now)) > LEAD_UNHEEDED_MICROS
@@ -83,6 +103,8 @@ impl RingClock {
     /// For a poll in which nobody was asked before `began`.
     pub fn note_poll(&mut self, began: RealTime, has_asked_fellows: bool) {
         self.checked_at = began;
+        self.moves.retain(|(_, at)| began - *at < self.lead_life);
+        self.retreats.forget_old(self.at(began));
         if has_asked_fellows {
             (self.fellows_asked_at, self.wants_fellows) = (began, false);
             self.warning.take_if(|(_, at)| *at <= began);
@@ -95,7 +117,15 @@ impl RingClock {
 fn a_write_that_is_late_by_a_postmark_waits_for_a_poll_of_the_fellows() {
     let (now, mut clock) = (RealTime::from_micros(1), RingClock { is_set: true, ..RingClock::default() });
     let begin_by = RingTime(5_000_000);
-    let date = Date { begin_by, outset: None, way_ms_max: None, left_ms: 5000, error_ms: None, epoch: None };
+    let date = Date {
+        begin_by,
+        outset: None,
+        way_ms_max: None,
+        left_ms: 5000,
+        error_ms: None,
+        epoch: None,
+        age_ms: None,
+    };
     clock.hear_postmark(Postmark::new(Some(RingTime(60_000_000)), None), || true, now);
     assert!(clock.holds_for_postmark(&date, now));
     clock.note_poll(now, true);

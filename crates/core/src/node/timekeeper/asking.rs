@@ -149,7 +149,12 @@ impl Timekeeper {
         let runs = BTreeSet::from_iter(seats.map(|it| it.boot));
         let seated = (!runs.is_empty()).then(|| Vec::from_iter(runs));
         let is_gateway = Some(cx.config.gateway);
-        cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce, standing, timeline, seated, is_gateway });
+        let (nonce, has_moved) =
+            (self.nonce, (may_vouch && cx.ring_clock.has_moved(asked_at)).then_some(true));
+        cx.send(
+            &peer.contact,
+            TimeCheck::Ask { nonce, standing, timeline, seated, is_gateway, retreats: None, has_moved },
+        );
         self.witnesses.push(Witness {
             peer,
             asked_at,

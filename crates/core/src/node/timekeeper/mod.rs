@@ -23,7 +23,7 @@ use crate::context::pace::RealTime;
 use crate::replica::disk::Slots;
 use crate::ring::Overlay;
 use crate::rules::lateness::{self, LEAD_UNHEEDED_MICROS};
-use crate::types::{Boot, Contact, Id, Peer, Sender, Time, codec, kept, ms, secs};
+use crate::types::{Boot, Contact, Id, Peer, Sender, Span, Time, codec, kept, ms, secs};
 use crate::wire::{RingTime, Standing, TimeCheck, Timeline, TimelineName};
 
 /// For one that has packets of its own.
@@ -148,7 +148,10 @@ impl Timekeeper {
     ) {
         let now = cx.pace.real_now();
         match message {
-            TimeCheck::Ask { nonce, standing, timeline, seated, is_gateway } => {
+            TimeCheck::Ask { retreats: Some(retreats), .. } => {
+                cx.ring_clock.retreats.hear(from.id(), retreats)
+            }
+            TimeCheck::Ask { nonce, standing, timeline, seated, is_gateway, retreats: None, has_moved } => {
                 self.follow(cx, from.id(), standing, timeline.as_ref(), standing.map(|it| it.time));
                 let clock = &cx.ring_clock;
                 if timeline.zip(clock.timeline()).is_some_and(|(theirs, own)| theirs.name < own.name)
@@ -166,8 +169,9 @@ impl Timekeeper {
                 let mut tell = clock.tell(nonce, standing.is_some(), now);
                 if let (TimeCheck::Tell { has_lost_seat, .. }, Some(seated)) = (&mut tell, seated) {
                     // Two clocks that step back in turn would clear each other at every step.
-                    let may_vouch =
-                        lateness::may_vouch(&seated, boots) && !clock.given_back(0, now).loses_proof();
+                    let may_vouch = lateness::may_vouch(&seated, boots)
+                        && !clock.given_back(0, now).loses_proof()
+                        && !lateness::declines_to_vouch(clock.has_heard_later_time(now), has_moved.is_some());
                     *has_lost_seat = (!may_vouch).then_some(true);
                 }
                 cx.send(&from.contact, tell)
@@ -313,6 +317,7 @@ impl Timekeeper {
             let are_peers_settled =
                 !self.is_member || self.herald.is_none() && self.answers().all(is_settled);
             self.conclude(cx, slots);
+            tell_retreats(cx, ring, slots);
             self.open_if_due(cx, are_peers_settled);
         } else if age >= CHECK_INTERVAL || self.is_urgent(cx) && age >= PATIENCE {
             cx.ring_clock.is_disputed = true;
@@ -376,6 +381,16 @@ impl Node {
     /// lose the time apart.
     pub fn last_return(&self) -> (Option<Time>, Option<RingTime>) {
         (self.ring.returned_at(), self.cx.ring_clock.resumed_at(self.cx.pace.real_now()))
+    }
+}
+
+/// Any fellow may order the next write.
+fn tell_retreats(cx: &mut Context, ring: &Overlay, slots: &Slots) {
+    let Some(retreats) = cx.ring_clock.retreats.take_news() else { return };
+    let seats = slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
+    let fellows = BTreeMap::from_iter(seats.filter(|it| !cx.is_me(it)).map(|it| (it.id(), it)));
+    for fellow in fellows.into_values() {
+        cx.send(&ring.latest(cx, fellow).contact, TimeCheck::word_of(retreats.clone()));
     }
 }
 

@@ -58,6 +58,13 @@ pub(super) fn is_void(env: &Env, claim: &Claim, key: Id, expiry: Option<&Expiry>
             .is_some_and(|(it, outset)| it.covers(key, outset))
 }
 
+/// Whether the write's time is up by the clock of one of these members, which the rest have outvoted.
+pub(super) fn is_late_for_a_member(env: &Env, claim: &Claim, expiry: Option<&Expiry>) -> bool {
+    let Some(Expiry::At { date: Some(date), .. }) = expiry else { return false };
+    let (clock, is_member) = (&env.cx.ring_clock, |id| claim.roster.seat_of(id).is_some());
+    clock.retreats.of(is_member).any(|it| date.is_past_without(it, clock.at(env.cx.pace.real_now())))
+}
+
 /// Whether a peer's clock has passed the write's date, and this node has yet to find out whose is wrong.
 pub(super) fn may_be_late(cx: &mut Context, expiry: Option<&Expiry>, arrived: RealTime) -> bool {
     matches!(expiry, Some(Expiry::At { date: Some(date), .. }) if cx.ring_clock.holds_for_postmark(date, arrived))

@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::claim::Claim;
 use super::client::{Client, refusal};
 use super::expiry::{
-    expired, expired_with, expires_at, is_stale, is_void, may_be_late, may_hide_a_cut, tell_of_breaks,
+    expired, expired_with, expires_at, is_late_for_a_member, is_stale, is_void, may_be_late, may_hide_a_cut,
+    tell_of_breaks,
 };
 use super::pages::Pages;
 use super::proposals::{OVERHEAD, Proposals, Trouble};
@@ -119,6 +120,10 @@ impl Requests {
         // The ring clock may have been put forward while it waited.
         job.expires_at = job.expires_at.min(expires_at(env.cx, job.id, job.expiry.as_ref()));
         let now = env.cx.pace.real_now();
+        if claim.as_ref().is_some_and(|claim| is_late_for_a_member(env, claim, job.expiry.as_ref())) {
+            // Its entry node sees no reason to only ask, though an earlier attempt may have been applied.
+            (job.expiry, job.expires_at) = (Some(Expiry::ONLY_ASKING), now);
+        }
         if now >= job.expires_at && !job.only_asks() && kept("no-write-begins-after-its-deadline") {
             match job.expiry {
                 Some(_) => self.answer(env, job.client, expired(env.cx)),
