@@ -4,7 +4,7 @@ use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 use sha2::{Digest, Sha256};
 
-use crate::types::{Boot, Id, Page, Record, Version, codec, kept};
+use crate::types::{Boot, Id, Page, Record, Version, codec, kept, print_of};
 
 /// The first half of the SHA-256 of what a reader sees: a record's version, kind, key and value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -61,9 +61,12 @@ impl Record {
 
     /// A quick hash for one run's memory. It leaves the sum out, which a record may gain there.
     pub fn print(&self, seed: u64) -> u64 {
-        let hash = |seed, bytes: &[u8]| xxhash_rust::xxh3::xxh3_64_with_seed(bytes, seed);
-        let seed = codec::with_encoded(&(self.version, self.kind, &self.trail), |rest| hash(seed, &rest));
-        hash(hash(seed, &self.key), &self.value)
+        self.print_with((), seed)
+    }
+
+    /// The same, of it and something more.
+    pub(crate) fn print_with(&self, more: impl std::hash::Hash, seed: u64) -> u64 {
+        print_of((more, self.version, self.kind, &self.trail, &self.key, &self.value), seed)
     }
 
     /// What the index adds up. It covers the sum, and all of the trail that outlasts its notes.
