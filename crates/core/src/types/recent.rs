@@ -23,9 +23,9 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         self.newer.get(key).or_else(|| self.older.get(key))
     }
 
-    /// Whether a key will outlast the next ageing.
-    pub fn is_fresh(&self, key: &K) -> bool {
-        self.newer.contains_key(key)
+    /// A key's value, if it will outlast the next ageing.
+    pub fn fresh(&self, key: &K) -> Option<&V> {
+        self.newer.get(key)
     }
 
     /// The newer generation first.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::types::{Id, Span};
+use crate::types::{Id, Span, prefetch};
 
 const RUN_LEN_MAX: usize = 128;
 const GROWTH: usize = 8;
@@ -15,6 +15,8 @@ type Entry = ([u8; 16], u32);
 pub(super) struct Prints(BTreeMap<Id, Vec<Entry>>);
 
 fn place(run: &[Entry], id: Id) -> Result<usize, usize> {
+    // Each step of the search would otherwise wait for memory in turn.
+    prefetch(run);
     run.binary_search_by_key(&id.0, |(id, _)| u128::from_be_bytes(*id))
 }
 
@@ -33,8 +35,10 @@ impl Prints {
     }
 
     pub fn set(&mut self, id: Id, print: Option<u32>) {
-        let first = self.0.range(..=id).next_back().map_or(Id::MIN, |(first, _)| *first);
-        let run = self.0.entry(first).or_default();
+        let (first, run) = match self.0.range_mut(..=id).next_back() {
+            Some((first, run)) => (*first, run),
+            None => (Id::MIN, self.0.entry(Id::MIN).or_default()),
+        };
         match (place(run, id), print) {
             (Ok(at), Some(print)) => run[at].1 = print,
             (Ok(at), None) => _ = run.remove(at),
