@@ -105,7 +105,7 @@ impl Erasure {
                     let (mut patch, first) = (Patch::default(), self.next);
                     let wipe = |file: &NamedFile, value| patch.wipe(file, value).map(|()| !patch.is_full());
                     let is_over = self.visit_stale(&view, &mut budget, wipe)?;
-                    if keeper.folder.free_bytes()? < patch.cost() + ROOM_SLACK {
+                    if keeper.folder.room_if_under(patch.cost() + ROOM_SLACK)?.is_some() {
                         self.next = first;
                         return Ok(Progress::Waiting);
                     }

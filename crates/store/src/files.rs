@@ -53,7 +53,8 @@ pub trait File: Send + Sync {
 /// Until a folder is synced, each change to its names may be lost in a power cut.
 pub trait Folder: Send {
     fn list(&self) -> io::Result<Vec<String>>;
-    fn free_bytes(&self) -> io::Result<u64>;
+    /// `None` if at least `len` bytes are free, and otherwise how many are.
+    fn room_if_under(&self, len: u64) -> io::Result<Option<u64>>;
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
@@ -131,9 +132,12 @@ impl Folder for DiskFolder {
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    fn free_bytes(&self) -> io::Result<u64> {
+    fn room_if_under(&self, len: u64) -> io::Result<Option<u64>> {
         let disk = rustix::fs::fstatvfs(&self.folder)?;
-        Ok(disk.f_bavail * disk.f_frsize + self.reserve.held())
+        let is_short = |room: &u64| *room < len;
+        // Counting the reserve takes twenty system calls, and an idle node asks every two seconds.
+        let free = Some(disk.f_bavail * disk.f_frsize).filter(is_short);
+        Ok(free.map(|free| free + self.reserve.held()).filter(is_short))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

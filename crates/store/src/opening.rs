@@ -97,7 +97,7 @@ fn open_with(
     }
     let need = FREE_BYTES_MIN + held_back.as_ref().map_or(0, |(_, batch)| batch.bytes.len() as u64);
     if let Some(newest) = view.journals.last().cloned()
-        && folder.free_bytes()? < need
+        && folder.room_if_under(need)?.is_some()
     {
         for (journal, unused) in view.journals.iter().zip(replay.unused) {
             journal.file.discard(unused)?;
@@ -106,7 +106,7 @@ fn open_with(
         keeper.make_room(need + need / 4)?;
         (folder, facts, view) = (keeper.folder, keeper.facts, View::clone(&keeper.reader.view()));
     }
-    if folder.free_bytes()? < FREE_BYTES_MIN {
+    if folder.room_if_under(FREE_BYTES_MIN)?.is_some() {
         return Err(Error::Failed("it is full".into()));
     }
 

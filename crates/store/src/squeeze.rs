@@ -43,7 +43,7 @@ impl Keeper {
     }
 
     fn room_if_under(&mut self, len: u64) -> Result<Option<u64>> {
-        if self.folder.free_bytes()? >= len {
+        if self.folder.room_if_under(len)?.is_none() {
             return Ok(None);
         }
         // An earlier view has lower floors.
@@ -54,6 +54,6 @@ impl Keeper {
         for run in &self.reader.view().runs {
             run.tables.iter().try_for_each(|table| table.discard_all_but_rows_from(run.floor))?;
         }
-        Ok(Some(self.folder.free_bytes()?).filter(|room| *room < len))
+        Ok(self.folder.room_if_under(len)?)
     }
 }

@@ -101,7 +101,7 @@ impl Meter {
         // A file system that can't hold room goes without. One that refuses is full, as under a quota.
         let is_refused = target != held && self.reserve.hold(target).is_err_and(|error| is_full(&error));
         let lacks_files = self.reserve.hold_blanks().is_err_and(|error| is_full(&error));
-        let held = self.reserve.held();
+        let held = if target == held { held } else { self.reserve.held() };
         *owned = wanted.min(held.max(*owned));
 
         let free = if is_refused { 0 } else { room.saturating_sub(held) };

@@ -145,8 +145,8 @@ impl Folder for Disk {
         Ok(self.state().names.keys().cloned().collect())
     }
 
-    fn free_bytes(&self) -> io::Result<u64> {
-        Ok(self.state().free_bytes() as u64)
+    fn room_if_under(&self, len: u64) -> io::Result<Option<u64>> {
+        Ok(Some(self.state().free_bytes() as u64).filter(|room| *room < len))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -226,7 +226,7 @@ impl File for Open {
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let growth = (offset + bytes.len() as u64).saturating_sub(self.size()?);
-        if growth > self.0.free_bytes()? {
+        if self.0.room_if_under(growth)?.is_some() {
             return Err(ErrorKind::StorageFull.into());
         }
         let (inode, start) = (&mut self.0.change()?.inodes[self.1], offset as usize);
