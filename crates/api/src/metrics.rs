@@ -240,10 +240,10 @@ impl Snapshot {
     fn describe_delays(&self, Report { rounds, delays, .. }: &Report) {
         let [inbox, line] = [rounds.inbox_wait, delays.line_wait].map(|it| it.as_secs_f64());
         for (name, help, value) in [
-            ("inbox_wait_seconds_total", "Requests' waits for the protocol's thread.", inbox),
+            ("inbox_wait_seconds_total", "Reads' waits for the protocol's thread.", inbox),
             ("rounds_total", "Rounds of the protocol's thread.", rounds.count as f64),
             ("full_rounds_total", "Those that took all the requests that one may.", rounds.full as f64),
-            ("line_wait_seconds_total", "Requests' further waits until they began.", line),
+            ("line_wait_seconds_total", "Requests' waits from then until they began.", line),
             ("hub_gets_total", "Gets of hot keys that went by another node.", delays.hub_gets as f64),
         ] {
             self.counter(name, help, value);

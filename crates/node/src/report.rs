@@ -60,7 +60,7 @@ pub struct Rounds {
     pub count: u64,
     /// Those that took as many requests as one may.
     pub full: u64,
-    /// From when each request reached this machine until a round took it.
+    /// From when each read reached this machine until a round took it. A port dates writes early, to be safe.
     pub inbox_wait: Duration,
 }
 
