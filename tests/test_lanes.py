@@ -19,7 +19,7 @@ def crew_size(pid: int) -> int:
     for task in Path(f"/proc/{pid}/task").iterdir():
         with suppress(OSError):
             names.append((task / "comm").read_text().strip())
-    return sum(name in ("lane", "hatch") for name in names)
+    return names.count("lane")
 
 
 def send_burst(gateway: Node, burst: int) -> None:
@@ -53,6 +53,6 @@ def test_lanes_open_under_load_close_after_it_and_let_the_gateway_stop(tmp_path:
             assert gateway.redis().set("quiet", burst)
             assert crew_size(process.pid) == 0
             send_burst(gateway, burst)
-            assert crew_size(process.pid) >= 4
+            assert 3 <= crew_size(process.pid) < len(os.sched_getaffinity(0))
         process.send_signal(signal.SIGTERM)
         assert process.wait(20) == 0

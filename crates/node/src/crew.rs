@@ -1,8 +1,10 @@
-//! The threads that a gateway has while its lanes are open: one for each lane, and some that send and read datagrams.
+//! The threads that a gateway has while its lanes are open. Each *hand* keeps a hatch, and runs one lane's shifts.
+//!
+//! A thread for each job would be woken three times as often, and would queue behind the others for a core.
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TrySendError, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, TrySendError, channel, sync_channel};
 use std::sync::{Arc, Once};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
@@ -13,27 +15,31 @@ use ringkeep_net::{Hatch, Transport};
 
 /// With fewer, the ports and the driver need them all.
 const CORES_MIN: usize = 4;
-/// Past so many batches, datagrams wait in the socket, and the driver for the hatches.
+/// More would only contend for the transport's lock.
+const HANDS_MAX: usize = 14;
+/// Past so many batches, datagrams wait in the socket, and the driver for the hands.
 const QUEUED_MAX: usize = 64;
-/// Lets datagrams gather.
+/// Lets datagrams gather. A hand that is awake anyway reads after half of it.
 const READING_GAP: Duration = Duration::from_millis(2);
-/// Replies end work, so they go first. But a flood of datagrams must not stop all sending.
-const READS_A_SEND_MAX: usize = 4;
-/// Each turn at the lock may cost a sleep, so a hatch that is behind takes about so many packets at once.
-const SENT_TOGETHER: usize = 96;
+/// Replies end work, so they go first. But a flood of datagrams must not stop all else.
+const READS_A_JOB_MAX: usize = 4;
 
 fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// How many lanes this machine has the cores for.
-pub fn lanes() -> usize {
-    if cores() < CORES_MIN { 0 } else { (cores() / 2).min(Serials::LANES - 1) }
+fn hands() -> usize {
+    (cores() - 1).clamp(1, HANDS_MAX)
 }
 
-/// Datagrams are over half of the work, if each holds one request's. And a hatch often waits for the transport's lock.
-fn hatches() -> usize {
-    (2 * lanes()).max(1)
+/// How many lanes this machine has the cores for.
+pub fn lanes() -> usize {
+    if cores() < CORES_MIN { 0 } else { hands().min(Serials::LANES - 1) }
+}
+
+enum Job {
+    Run(Shift),
+    Send(Share),
 }
 
 pub enum Done {
@@ -41,7 +47,7 @@ pub enum Done {
     Read(Box<Arrivals>),
 }
 
-/// What one hatch is to send of a round's packets.
+/// What one hand is to send of a round's packets.
 struct Share {
     transmits: Vec<Transmit>,
     queries: Option<Arc<Queries>>,
@@ -58,33 +64,16 @@ impl Share {
 }
 
 pub struct Crew {
-    lanes: Vec<SyncSender<Shift>>,
-    hatches: Vec<SyncSender<Share>>,
+    hands: Vec<SyncSender<Job>>,
     unsent: Arc<AtomicUsize>,
-    done: Receiver<Done>,
+    shifts: Receiver<Shift>,
+    reads: Receiver<Box<Arrivals>>,
     /// Last, as they end once the channels have closed.
-    _threads: Threads,
+    threads: Threads,
 }
 
 #[derive(Default)]
 struct Threads(Vec<JoinHandle<()>>);
-
-impl Threads {
-    /// Returns the queue of its jobs.
-    fn start<T: Send + 'static>(
-        &mut self,
-        name: &str,
-        work: impl FnOnce(Receiver<T>) + Send + 'static,
-    ) -> io::Result<SyncSender<T>> {
-        let (runtime, (queue, jobs)) = (tokio::runtime::Handle::current(), sync_channel(QUEUED_MAX));
-        let in_runtime = move || {
-            let _entered = runtime.enter();
-            work(jobs);
-        };
-        self.0.push(thread::Builder::new().name(name.into()).spawn(in_runtime)?);
-        Ok(queue)
-    }
-}
 
 /// The next run needs the port that they hold.
 impl Drop for Threads {
@@ -93,57 +82,52 @@ impl Drop for Threads {
     }
 }
 
-fn run_shifts(shifts: Receiver<Shift>, results: &SyncSender<Done>, driver: &Waker) {
-    for mut shift in shifts {
-        shift.run();
-        results.send(Done::Shift(shift)).into_iter().for_each(|()| driver.wake_by_ref());
-    }
+/// It never waits for the driver, which may be waiting for it.
+struct Hand {
+    hatch: Hatch,
+    unsent: Arc<AtomicUsize>,
+    shifts: Sender<Shift>,
+    reads: SyncSender<Box<Arrivals>>,
+    driver: Waker,
 }
 
-/// It never waits for the driver, which may be waiting for it.
-fn keep_hatch(
-    mut hatch: Hatch,
-    (to_send, unsent): (Receiver<Share>, &AtomicUsize),
-    results: &SyncSender<Done>,
-    driver: &Waker,
-) {
-    let (mut read_at, mut arrivals, mut untaken) = (Instant::now(), Arrivals::default(), None);
-    loop {
-        match to_send.recv_timeout(read_at.saturating_duration_since(Instant::now())) {
-            Ok(share) => {
-                let mut transmits = share.into_transmits();
-                while transmits.len() < SENT_TOGETHER
-                    && let Ok(more) = to_send.try_recv()
-                {
-                    transmits.extend(more.into_transmits());
+impl Hand {
+    fn work(mut self, jobs: &Receiver<Job>) {
+        let (mut read_at, mut arrivals, mut untaken) = (Instant::now(), Arrivals::default(), None);
+        loop {
+            match jobs.recv_timeout(READING_GAP.saturating_sub(read_at.elapsed())) {
+                Ok(Job::Run(mut shift)) => {
+                    shift.run();
+                    self.shifts.send(shift).into_iter().for_each(|()| self.driver.wake_by_ref());
                 }
-                let count = transmits.len();
-                hatch.send(transmits);
-                unsent.fetch_sub(count, Relaxed);
-            }
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return,
-        }
-        for _ in 0..READS_A_SEND_MAX {
-            let now = Instant::now();
-            if now < read_at {
-                break;
-            }
-            read_at = now + READING_GAP;
-            if untaken.is_none() {
-                let has_more = hatch.read(|from, packet| arrivals.push(from, packet));
-                if arrivals.packet_count() > 0 {
-                    let next = Arrivals::like(&arrivals);
-                    untaken = Some(Done::Read(std::mem::replace(&mut arrivals, next).into()));
+                Ok(Job::Send(share)) => {
+                    let transmits = share.into_transmits();
+                    let count = transmits.len();
+                    self.hatch.send(transmits);
+                    self.unsent.fetch_sub(count, Relaxed);
                 }
-                read_at = if has_more { now } else { read_at };
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
             }
-            match untaken.take().map(|read| results.try_send(read)) {
-                Some(Ok(())) => driver.wake_by_ref(),
-                Some(Err(TrySendError::Full(read))) => untaken = Some(read),
-                Some(Err(TrySendError::Disconnected(_))) | None => {}
+            if read_at.elapsed() >= READING_GAP / 2 {
+                (0..READS_A_JOB_MAX).all(|_| self.read(&mut arrivals, &mut untaken));
+                read_at = Instant::now();
             }
         }
+    }
+
+    /// Returns whether there is more to read, and room for it.
+    fn read(&mut self, arrivals: &mut Arrivals, untaken: &mut Option<Box<Arrivals>>) -> bool {
+        let has_more = untaken.is_some() || self.hatch.read(|from, packet| arrivals.push(from, packet));
+        if arrivals.packet_count() > 0 {
+            *untaken = Some(std::mem::replace(arrivals, Arrivals::like(arrivals)).into());
+        }
+        match untaken.take().map(|read| self.reads.try_send(read)) {
+            Some(Ok(())) => self.driver.wake_by_ref(),
+            Some(Err(TrySendError::Full(read))) => *untaken = Some(read),
+            Some(Err(TrySendError::Disconnected(_))) | None => {}
+        }
+        has_more && untaken.is_none()
     }
 }
 
@@ -158,37 +142,41 @@ impl Crew {
                 )
             });
         }
-        let mut threads = Threads::default();
-        let ((results, done), mut lanes, mut hatches) = (sync_channel(QUEUED_MAX), Vec::new(), Vec::new());
-        let unsent = Arc::default();
-        for hatch in transport.hatches(self::hatches())? {
-            let (to, waker, unsent) = (results.clone(), driver.clone(), Arc::clone(&unsent));
-            hatches
-                .push(threads.start("hatch", move |queue| keep_hatch(hatch, (queue, &unsent), &to, &waker))?);
+        let ((to_shifts, shifts), (to_reads, reads)) = (channel(), sync_channel(QUEUED_MAX));
+        let (hands, unsent, threads) = Default::default();
+        let mut crew = Crew { hands, unsent, shifts, reads, threads };
+        for hatch in transport.hatches(self::hands())? {
+            let (shifts, reads, driver) = (to_shifts.clone(), to_reads.clone(), driver.clone());
+            let hand = Hand { hatch, unsent: Arc::clone(&crew.unsent), shifts, reads, driver };
+            let (runtime, (queue, jobs)) = (tokio::runtime::Handle::current(), sync_channel(QUEUED_MAX));
+            let work = move || {
+                let _entered = runtime.enter();
+                hand.work(&jobs);
+            };
+            crew.hands.push(queue);
+            crew.threads.0.push(thread::Builder::new().name("lane".into()).spawn(work)?);
         }
-        for _ in 0..self::lanes().max(1) {
-            let (to, waker) = (results.clone(), driver.clone());
-            lanes.push(threads.start("lane", move |shifts| run_shifts(shifts, &to, &waker))?);
-        }
-        Ok(Crew { lanes, hatches, unsent, done, _threads: threads })
+        Ok(crew)
     }
 
     pub fn run(&self, shift: Shift) {
-        let thread = &self.lanes[shift.lane() % self.lanes.len()];
-        assert!(thread.send(shift).is_ok(), "a lane's thread has failed");
+        self.give(shift.lane() % self.hands.len(), Job::Run(shift));
+    }
+
+    fn give(&self, hand: usize, job: Job) {
+        assert!(self.hands[hand].send(job).is_ok(), "a gateway's thread has failed");
     }
 
     /// One peer's packets keep their order.
     pub fn send(&self, transmits: Vec<Transmit>, queries: Option<Queries>) {
-        let (count, queries) = (self.hatches.len(), queries.map(Arc::new));
+        let (count, queries) = (self.hands.len(), queries.map(Arc::new));
         self.unsent.fetch_add(transmits.len() + queries.as_ref().map_or(0, |it| it.packet_count()), Relaxed);
-        let mut shares = Vec::from_iter(self.hatches.iter().map(|_| Vec::new()));
+        let mut shares = Vec::from_iter(self.hands.iter().map(|_| Vec::new()));
         transmits.into_iter().for_each(|it| shares[share_of(&it.to, count)].push(it));
-        for (place, (hatch, transmits)) in self.hatches.iter().zip(shares).enumerate() {
+        for (place, transmits) in shares.into_iter().enumerate() {
             let queries = queries.clone().filter(|it| it.has_share(place, count));
             if queries.is_some() || !transmits.is_empty() {
-                let share = Share { transmits, queries, place: (place, count) };
-                hatch.send(share).expect("a hatch outlives its queue");
+                self.give(place, Job::Send(Share { transmits, queries, place: (place, count) }));
             }
         }
     }
@@ -198,6 +186,7 @@ impl Crew {
     }
 
     pub fn take_done(&self) -> Vec<Done> {
-        self.done.try_iter().take(QUEUED_MAX).collect()
+        let reads = self.reads.try_iter().take(QUEUED_MAX).map(Done::Read);
+        self.shifts.try_iter().map(Done::Shift).chain(reads).collect()
     }
 }
