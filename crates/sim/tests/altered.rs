@@ -455,6 +455,19 @@ fn made_up_writes_on_one_disk_end_no_fellows_run_and_give_way() -> Checked {
     Ok(())
 }
 
+/// After a power cut three copies need every disk, and a later state on one may be a write that another has forgotten.
+#[test]
+#[should_panic(expected = "made-up writes were spread")]
+fn known_issue_made_up_writes_on_a_needed_disk_are_believed() {
+    let mut ring = filled(one_network()).unwrap();
+    (0..3).for_each(|m| ring.world.crash(m));
+    alter(&mut ring, 0, Alteration::History, Cover::SumsAndIndex);
+    (0..3).for_each(|m| ring.world.start(m));
+    let has_spread = ring.run_for(20 * SECOND).is_err_and(|it| it.kind.starts_with("promise 13"))
+        || [1, 2].into_iter().any(|m| !ring.world.forgeries(m).is_empty());
+    assert!(!has_spread, "made-up writes were spread");
+}
+
 /// Of seven copies, two fresh ones are left, and that of machine 0, which restarts with made-up writes.
 fn ruined_beside_made_up_writes(raises_stamps: bool) -> Checked<Ring> {
     let mut ring = filled(Settings { replicas: 7, ..one_network() })?;
