@@ -1,5 +1,7 @@
 # The way of a request
 
+> Superseded in part by [The protocol's thread only looks a lane's packets over](the-protocols-thread-only-looks-packets-over.md). Each lane's thread now keeps a hatch.
+
 ## The problem
 
 One gateway served 43,000 of the 68,000 requests a second that it should, and each release since 0.3.0 had been slower on six cores.
