@@ -76,3 +76,8 @@ def is_sound(node: Node, nodes: int) -> bool:
 def internet(round_trip_ms: int, uplink_mbit_s: int) -> dict[str, object]:
     lossless = {"regions": ["a"], "share": [1], "jitter_ms": 0, "loss_percent": 0}
     return {**lossless, "round_trip_ms": [[round_trip_ms]], "uplink_mbit_s": uplink_mbit_s}
+
+
+def cut(lab: Lab, some: list[Node], others: list[Node]) -> None:
+    pairs = [(one.http_port + 2, other.http_port + 2) for one in some for other in others]
+    lab.emulate(blocked=[*pairs, *(pair[::-1] for pair in pairs)])

@@ -15,7 +15,7 @@ from typing import Any
 import pytest
 from harness import FAKETIME, READ_TOKEN, RINGKEEP, WRITE_TOKEN, Node, run, running, wait_for
 from known_issue import known_issue, the_bug
-from lab import Lab, is_sound
+from lab import Lab, cut, is_sound
 
 needs_faketime = pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
 OTHERS = 20_000
@@ -224,6 +224,25 @@ def test_erase_tells_a_node_that_was_stopped_in_a_leave_from_one_that_has_left(l
     assert hosts(erase(node, ["k"], exit_code=4)["away"]) == {"h3"}
 
 
+def test_a_gateway_whose_peers_restart_behind_a_cut_is_named_or_has_no_value(
+    lab: Lab,
+) -> None:
+    nodes, gateway = lab.form(3)[:3], lab.add("--gateway")
+    assert nodes[0].http("PUT", "/v1/keys/k", b"UNLAWFUL").status == 201
+    aged = {"Ringkeep-Max-Age": "3600"}
+    wait_for(gateway.is_ready, "the gateway")
+    wait_for(lambda: "age" in gateway.http("GET", "/v1/keys/k", None, aged).headers, "a cached answer")
+    cut(lab, [gateway], nodes)
+    for process in lab.processes[:3]:
+        process.kill()
+        process.wait()
+    for index in range(3):
+        lab.start(index)
+    wait_for(lambda: all(node.is_ready() for node in nodes) and is_sound(nodes[0], 3), "the restarts")
+    erased = command(nodes[0], "erase", "k").returncode
+    assert (erased, gateway.http("GET", "/v1/keys/k", None, aged).status) == (0, 503) or erased == 4
+
+
 def test_erase_says_of_a_key_that_is_written_meanwhile_that_its_replicas_hold_it(lab: Lab) -> None:
     node = lab.form(4)[0]
     assert node.http("PUT", "/v1/keys/k", b"UNLAWFUL").status == 201
@@ -285,7 +304,7 @@ def recover_without_node_1(lab: Lab) -> Node:
     lab.add()
 
     def has_recovered() -> bool:
-        command(node, "recover", f"--data={lab.founder}", "--yes")
+        command(node, "recover", f"--data={lab.founder}", "--yes", "--most-are-gone")
         return is_sound(node, 3)
 
     wait_for(has_recovered, "the recovery")

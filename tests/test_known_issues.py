@@ -7,21 +7,17 @@ import json
 import os
 import shutil
 import socket
-import subprocess
-import threading
 import time
-import zlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
-from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
 
 import pytest
 from harness import MIB, RINGKEEP, Node, run, running, wait_for
 from known_issue import known_issue, the_bug
-from lab import Lab, internet, is_listening, is_sound
+from lab import Lab, internet, is_listening
 
 pytestmark = known_issue
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
@@ -124,7 +120,7 @@ def test_a_recovery_fills_no_disk_that_has_room_for_its_records(tmp_path: Path, 
     for _ in range(2):
         lab.add()
     wait_for(lambda: node.http("GET", "/v1/check").json["nodes"] == 3, "the newcomers")
-    recover = [RINGKEEP, "recover", "--yes", f"--data={lab.founder}", f"--node={node.url}"]
+    recover = [RINGKEEP, "recover", "--yes", "--most-are-gone", f"--data={lab.founder}", f"--node={node.url}"]
     with running(recover, tmp_path / "recover.log") as recovery:
         while recovery.poll() is None:
             with the_bug():
@@ -189,83 +185,3 @@ def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
             past_it = served_a_second(100_000, 100_001, 100_002)
             with the_bug():
                 assert past_it >= 0.8 * at_the_limit
-
-
-def cut(lab: Lab, some: list[Node], others: list[Node]) -> None:
-    pairs = [(one.http_port + 2, other.http_port + 2) for one in some for other in others]
-    lab.emulate(blocked=[*pairs, *(pair[::-1] for pair in pairs)])
-
-
-def exit_code(node: Node, *words: str) -> int:
-    return subprocess.run([RINGKEEP, *words, f"--node={node.url}"], check=False, timeout=120).returncode
-
-
-def test_a_gateway_whose_peers_restart_behind_a_cut_is_named_by_erase(lab: Lab) -> None:
-    nodes, gateway = lab.form(3)[:3], lab.add("--gateway")
-    assert nodes[0].http("PUT", "/v1/keys/k", b"UNLAWFUL").status == 201
-    aged = {"Ringkeep-Max-Age": "3600"}
-    wait_for(gateway.is_ready, "the gateway")
-    wait_for(lambda: "age" in gateway.http("GET", "/v1/keys/k", None, aged).headers, "a cached answer")
-    cut(lab, [gateway], nodes)
-    for process in lab.processes[:3]:
-        process.kill()
-        process.wait()
-    for index in range(3):
-        lab.start(index)
-    wait_for(lambda: all(node.is_ready() for node in nodes) and is_sound(nodes[0], 3), "the restarts")
-    erased = exit_code(nodes[0], "erase", "k")
-    assert erased in (0, 4)
-    with the_bug():
-        assert erased == 4
-
-
-def test_a_cut_off_third_is_refused_a_recovery(tmp_path: Path) -> None:
-    with ExitStack() as stack:
-        lab = Lab(tmp_path, stack, replicas=7)
-        nodes = lab.form(7)
-        assert nodes[0].http("PUT", "/v1/keys/k", b"old").status == 201
-        cut(lab, nodes[:3], nodes[3:])
-        wait_for(lambda: nodes[3].http("PUT", "/v1/keys/k", b"new").status == 204, "a put on the larger side")
-
-        def has_no_quorum() -> bool:
-            check = nodes[0].http("GET", "/v1/check").json
-            return check.get("nodes") == 3 and len(check["no_quorum"]) == 7
-
-        wait_for(has_no_quorum, "the smaller side to see the cut")
-        recovered = exit_code(nodes[0], "recover", f"--data={lab.founder}", "--yes")
-        with the_bug():
-            assert recovered == 2
-
-
-def test_an_old_nodes_walk_is_refused_a_recovery(lab: Lab) -> None:
-    desk = lab.form(5)[0]
-    for process in lab.processes[3:]:
-        process.kill()
-    wait_for(lambda: len(desk.http("GET", "/v1/check").json.get("no_quorum", [])) > 0, "a lost range")
-
-    class AsOldNode(BaseHTTPRequestHandler):
-        """Release 0.5.0 says nothing of caches."""
-
-        def do_GET(self) -> None:
-            answer = desk.http("GET", self.path).json
-            for lost in answer.get("no_quorum", []):
-                del lost["cached"], lost["must_upgrade"]
-            body = json.dumps(answer).encode()
-            self.send_response(200)
-            self.send_header("Content-Type", "application/json")
-            self.send_header(
-                "Ringkeep-Receipt", f"{self.headers['Ringkeep-Request-Id']} 200 {zlib.crc32(body):08x}"
-            )
-            self.end_headers()
-            self.wfile.write(body)
-
-    with HTTPServer(("127.0.0.1", 0), AsOldNode) as old:
-        threading.Thread(target=old.serve_forever, daemon=True).start()
-        words = ["recover", f"--data={lab.founder}", f"--node=http://127.0.0.1:{old.server_port}"]
-        ran = subprocess.run(
-            [RINGKEEP, *words], check=False, stdin=subprocess.DEVNULL, capture_output=True, timeout=120
-        )
-        old.shutdown()
-    assert b"has no quorum" in ran.stdout + ran.stderr
-    with the_bug():
-        assert b"upgrade" in ran.stdout + ran.stderr

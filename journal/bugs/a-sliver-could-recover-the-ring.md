@@ -1,5 +1,7 @@
 # A node behind a cut could recover the whole ring
 
+> Superseded in part by [Only the larger side recovers unasked](../decisions/only-the-larger-side-recovers.md).
+
 **Found by** reading, in an independent test of the operator's tools.
 
 **How it showed.** Through a node that reached three hosts of many, `recover --yes` would start nearly every range empty. Its epochs are the latest, so they win when the cut heals.

@@ -1,5 +1,7 @@
 # Erasures beside leaves and reverts
 
+> Superseded in part by [`erase` forgets a node only on proof](../decisions/erase-forgets-only-on-proof.md).
+
 **Found by** an independent test of erasing, before any release had these faults.
 
 | how it showed | cause | fix | test |

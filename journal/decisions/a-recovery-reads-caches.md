@@ -1,5 +1,7 @@
 # A recovery reads caches
 
+> Superseded in part by [Only the larger side recovers unasked](only-the-larger-side-recovers.md).
+
 [A range was started empty](../bugs/a-recovery-ignored-caches.md) while running nodes had cached all of it. A cache had been kept from recovery on purpose: it can be a day old, it lacks whatever was evicted, and its rows had no stamps.
 Two later bugs changed parts of this: [a second recovery](../bugs/a-second-recovery-hid-the-first.md), and [undated rows](../bugs/keep-served-no-undated-cache.md).
 The options below were weighed by reading, and only those in bold were built.

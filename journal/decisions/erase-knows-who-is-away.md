@@ -1,5 +1,7 @@
 # `erase` knows who is away
 
+> Superseded in part by [`erase` forgets a node only on proof](erase-forgets-only-on-proof.md).
+
 [Its guesses were wrong](../bugs/erase-guessed-who-may-have-a-value.md) in four ways. Exit code 0 must be true of every node, so something lasting must say which nodes there are.
 
 | option | why not |

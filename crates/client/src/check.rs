@@ -119,6 +119,15 @@ pub fn is_intact(range: &LostRange) -> bool {
     range.recovery_risk == RecoveryRisk::NoneUnlessRestored
 }
 
+fn has_unsought_caches(range: &LostRange) -> bool {
+    range.cached.is_none() && !is_intact(range)
+}
+
+/// Whether an earlier release would have a recovery pass over caches that it needs.
+pub fn awaits_upgrade(range: &LostRange) -> bool {
+    !range.must_upgrade.is_empty() || has_unsought_caches(range)
+}
+
 fn advice(lost: &[LostRange]) -> String {
     let steps = [
         (
@@ -176,13 +185,14 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
     lines.extend(range.loose.iter().map(|Survivor { node, keys, .. }| {
         format!("    loose on   {}, up to {}", words::peer(node), count(*keys, "record"))
     }));
-    lines.extend(range.cached.iter().map(|peer| format!("    cached on  {}", words::peer(peer))));
-    if range.survivors.is_empty() && range.loose.is_empty() && range.cached.is_empty() {
+    let cached = range.cached.as_deref().unwrap_or_default();
+    lines.extend(cached.iter().map(|peer| format!("    cached on  {}", words::peer(peer))));
+    if range.survivors.is_empty() && range.loose.is_empty() && cached.is_empty() {
         lines.push("    no node that answers has a copy".into());
     }
     let recovery = match range.recovery_risk {
         _ if range.is_recovering => "is under way",
-        RecoveryRisk::AllRecords if !range.cached.is_empty() => {
+        RecoveryRisk::AllRecords if !cached.is_empty() => {
             "has only those spare records, which may be old, few or none"
         }
         RecoveryRisk::AllRecords if !range.loose.is_empty() => {
@@ -194,5 +204,10 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
     lines.extend(range.must_upgrade.iter().map(|peer| {
         format!("    upgrade    {} first: it would do the recovery, and reads no caches", words::peer(peer))
     }));
+    if has_unsought_caches(range) {
+        lines.push(
+            "    upgrade    the --node first, or name one of 0.5.1: this one looks for no caches".into(),
+        );
+    }
     lines
 }

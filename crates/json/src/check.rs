@@ -39,6 +39,9 @@ pub struct Check {
     pub ranges_refusing_writes: u64,
     /// Nodes that others spoke of, and that didn't answer.
     pub unreachable: Vec<Peer>,
+    /// How many more are known to have gone without a leave, however long ago, and not to have been shut out.
+    #[serde(default)]
+    pub others_away: u64,
     /// Revoked nodes that are still in the ring, or in some range's roster.
     pub revoked: Vec<Peer>,
     /// The invitations that the ring's nodes joined with.
@@ -147,9 +150,10 @@ pub struct LostRange {
     /// some of which may be this range's. Each count is the most that could be.
     #[serde(default)]
     pub loose: Vec<Survivor>,
-    /// Likewise, the former members that may have its records in their caches. Those can be old.
+    /// Likewise, the former members that may have its records in their caches. Those can be old. Nodes before 0.5.1
+    /// don't look for any, and leave this out.
     #[serde(default)]
-    pub cached: Vec<Peer>,
+    pub cached: Option<Vec<Peer>>,
     /// The node that would carry out the recovery, if it is too old to read those. `ringkeep recover` then refuses.
     #[serde(default)]
     pub must_upgrade: Vec<Peer>,

@@ -131,6 +131,15 @@ impl Machine {
         self.process.as_ref()?.node.last_return().0
     }
 
+    pub fn hear_of_shut_out(&mut self, nodes: &[Id]) {
+        self.process.iter_mut().for_each(|it| it.node.forget_shut_out(|peer| nodes.contains(&peer.id())));
+    }
+
+    /// It may still be saying so.
+    pub fn has_left(&self) -> bool {
+        self.fate == Fate::Left || self.process.as_ref().is_some_and(|process| process.node.has_left())
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.leaving)
     }

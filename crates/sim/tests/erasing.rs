@@ -1,5 +1,7 @@
 //! Orders to erase, beside values that are on their way and nodes that are away.
 
+use std::collections::BTreeSet;
+
 use ringkeep_core::wire::ring::{News, OverlayMessage};
 use ringkeep_core::wire::{self, ChangePage, ToEntry, ToTransfer};
 use ringkeep_core::{
@@ -221,31 +223,74 @@ fn known_issue_an_old_leaver_is_away_for_good() {
 }
 
 #[test]
-#[should_panic(expected = "is not called away")]
-fn known_issue_a_leave_that_is_broken_off_passes_for_done() {
-    let mut ring = ring_of(4).unwrap();
-    ring.world.leave(3);
-    ring.wait(|ring| !ring.world.machines[0].status().unwrap().left.is_empty()).unwrap();
-    ring.run_for(500 * MS).unwrap();
-    assert!(ring.world.machines[3].is_running());
-    ring.world.crash(3);
-    ring.run_for(5 * SECOND).unwrap();
-    assert_eq!(named_as_away(&mut ring), [3], "a node that can start again is not called away");
+fn a_leaver_that_loses_power_at_any_moment_is_called_away_or_never_runs_again() -> Checked {
+    let mut endings = BTreeSet::new();
+    for delay in (0..).map(|step| step * 150 * MS) {
+        let mut ring = ring_of(4)?;
+        ring.world.leave(3);
+        ring.wait(|ring| !ring.world.machines[0].status().unwrap().left.is_empty())?;
+        ring.run_for(delay)?;
+        if !ring.world.machines[3].is_running() {
+            break;
+        }
+        ring.world.crash(3);
+        ring.run_for(5 * SECOND)?;
+        let was_away = named_as_away(&mut ring) == [3];
+        ring.world.start(3);
+        ring.run_for(5 * SECOND)?;
+        let is_back = ring.world.machines[3].is_running();
+        assert!(was_away || !is_back, "after {delay} µs, a node that can start again is not called away");
+        assert!(named_as_away(&mut ring).is_empty(), "after {delay} µs");
+        endings.insert((was_away, is_back));
+    }
+    assert!(endings.contains(&(true, true)) && endings.contains(&(false, false)), "{endings:?}");
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "is forgotten")]
-fn known_issue_a_register_drops_an_absent_holder() {
-    let story = || -> Checked<Ring> {
-        let mut ring = ring_of(4)?;
-        ring.world.crash(3);
-        for visitor in 4..74 {
-            ring.join();
-            ring.run_for(15 * SECOND)?;
-            ring.world.crash(visitor);
-            ring.run_for(10 * SECOND)?;
-        }
-        Ok(ring)
-    };
-    assert!(named_as_away(&mut story().unwrap()).contains(&3), "the first to go is forgotten");
+fn a_leaver_whose_last_word_is_lost_is_called_away() -> Checked {
+    let mut ring = ring_of(4)?;
+    ring.world.screen(0..3, is!(Erasures(wire::ErasureNews::Left { .. })));
+    ring.world.leave(3);
+    ring.wait(|ring| !ring.world.machines[3].is_running())?;
+    assert_eq!(named_as_away(&mut ring), [3]);
+    Ok(())
+}
+
+#[test]
+fn a_last_word_alone_hands_a_register_on() -> Checked {
+    let mut ring = ring_of(4)?;
+    ring.world.crash(3);
+    ring.run_for(30 * SECOND)?;
+    for m in 0..3 {
+        ring.world.screen([4 + m], is!(Erasures(wire::ErasureNews::Gone(_))));
+        ring.join();
+        ring.run_for(15 * SECOND)?;
+        ring.world.leave(m);
+        ring.wait(|ring| !ring.world.machines[m].is_running())?;
+    }
+    assert_eq!(named_as_away(&mut ring), [3]);
+    Ok(())
+}
+
+#[test]
+fn registers_count_the_nodes_that_a_status_has_no_room_for_and_name_them_once_the_rest_are_shut_out()
+-> Checked {
+    let mut ring = ring_of(4)?;
+    ring.world.crash(3);
+    for visitor in 4..74 {
+        ring.join();
+        ring.run_for(15 * SECOND)?;
+        ring.world.crash(visitor);
+        ring.run_for(10 * SECOND)?;
+    }
+    let unnamed = |ring: &mut Ring| ring.world.machines[0].status().unwrap().gone_unnamed;
+    let first = named_as_away(&mut ring);
+    assert!(first.contains(&3), "the first to go is forgotten");
+    assert_eq!(unnamed(&mut ring), 71 - 64);
+
+    let shut_out = Vec::from_iter(first.iter().take(64).map(|m| ring.world.machines[*m].id()));
+    ring.world.machines[..3].iter_mut().for_each(|machine| machine.hear_of_shut_out(&shut_out));
+    assert_eq!((unnamed(&mut ring), named_as_away(&mut ring)), (0, Vec::from_iter(67..74)));
+    Ok(())
 }

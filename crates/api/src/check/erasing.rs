@@ -1,12 +1,15 @@
 //! Has every node and gateway that a walk finds erase some deleted keys.
 //!
 //! Any node may have set a key aside, or have it in a cache. So all are asked, and every one that is away is reported.
+//!
+//! A walk shows the past, and only the gateways that running nodes remember. So nothing is called complete until any other
+//! gateway must have dropped the values, and a second walk has found the same runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
-use ringkeep_core::{Contact, Erased, Erasure, ErasureState, Failure, Id, Neighbour, Request};
+use ringkeep_core::{Contact, Erased, Erasure, ErasureState, Failure, Id, Neighbour, Request, TOUCH_LIFE};
 use ringkeep_json::{self as json, Holder};
 use ringkeep_node::Handle;
 use tokio::time::{Instant, sleep};
@@ -27,6 +30,10 @@ const SILENCES_MAX: u32 = 2;
 /// A node may take a copy from one that has yet to get the deletion, so all look again. Nodes of 0.5.0 need a third
 /// look, as a hub and then its reader may cache a value from such a node.
 const MEMORY_ROUNDS: u64 = 2;
+/// For clocks that run a twelfth slow.
+const UNTOUCHED_TIME: Duration = TOUCH_LIFE.saturating_add(Duration::from_secs(1));
+/// A gateway that is in touch hears of an order within this.
+const TELLING_TIME: Duration = Duration::from_secs(5);
 /// The rest are counted.
 const AWAY_LISTED_MAX: usize = 1000;
 
@@ -35,7 +42,12 @@ enum Outcome {
     Slow,
     Refused,
     Silent,
+    /// It is clean, but others whom only it knew of may not be.
+    Unsteady,
 }
+
+/// With its contact, unless it is known to be away.
+type Everyone = BTreeMap<Id, (Option<Contact>, json::Peer)>;
 
 async fn see_through(node: &Handle, to: Contact, erasure: &Erasure) -> Outcome {
     let (give_up, mut gap, mut silences) = (Instant::now() + WORK_MAX, POLL_GAP_MIN, 0);
@@ -63,7 +75,25 @@ async fn ask_all(node: &Handle, targets: Vec<Contact>, erasure: Erasure) -> BTre
     stream::iter(calls).buffer_unordered(CALLS_MAX.min(IDS_IN_FLIGHT / erasure.ids.len())).collect().await
 }
 
+async fn order_all(node: &Handle, all: &Everyone, ids: &[Id]) -> BTreeMap<Id, Outcome> {
+    let order = |is_of_memory| Erasure { number: fastrand::u64(..), ids: ids.into(), is_of_memory };
+    let targets = all.values().filter_map(|(contact, _)| *contact).collect();
+    let mut outcomes = ask_all(node, targets, order(false)).await;
+    for _ in 0..MEMORY_ROUNDS {
+        let ended = outcomes.iter().filter(|(_, outcome)| matches!(outcome, Outcome::Ended(_)));
+        let targets = ended.filter_map(|(id, _)| all[id].0).collect();
+        for (id, later) in ask_all(node, targets, order(true)).await {
+            outcomes.entry(id).and_modify(|outcome| outcome.add(later));
+        }
+    }
+    outcomes
+}
+
 impl Outcome {
+    fn is_clean(&self) -> bool {
+        matches!(self, Outcome::Ended(_)) && self.problem(false).is_none()
+    }
+
     fn add(&mut self, later: Outcome) {
         match (self, later) {
             (Outcome::Ended(erased), Outcome::Ended(more)) => erased.is_behind |= more.is_behind,
@@ -82,6 +112,9 @@ impl Outcome {
             ),
             Outcome::Slow => Some("is still at work, or short of disk space"),
             Outcome::Refused => Some("takes no such order from a read-only node"),
+            Outcome::Unsteady => {
+                Some("restarted or fell silent meanwhile, and may have served a gateway unseen")
+            }
             Outcome::Ended(_) | Outcome::Silent => None,
         }
     }
@@ -93,12 +126,24 @@ fn members_of(walk: &Walk, ids: &[Id]) -> BTreeSet<Id> {
     ranges.flat_map(|range| &range.members).map(|peer| peer.id()).collect()
 }
 
-/// Every node and gateway that anyone knows of, but for those that have left or been shut out. It has no contact if
-/// it is known to be away.
-async fn list_everyone(
-    walk: &Walk,
-    node: &Handle,
-) -> Result<BTreeMap<Id, (Option<Contact>, json::Peer)>, Failure> {
+/// How long a gateway that the walk lacks may keep a value, after the ring's nodes have had the order.
+fn time_for_unnamed_gateways(walk: &Walk) -> Duration {
+    if walk.lacks_guests {
+        return UNTOUCHED_TIME + TELLING_TIME;
+    }
+    // A run remembers all its guests, so that gateway has heard only from runs that have ended.
+    let ages = walk.seen.values().map(|seen| seen.status.vitals.as_ref().map_or(0, |vitals| vitals.seconds));
+    let steady_seconds = ages.min().filter(|_| walk.left.is_empty() && walk.lost.is_empty());
+    UNTOUCHED_TIME.saturating_sub(Duration::from_secs(steady_seconds.unwrap_or(0).into()))
+}
+
+/// At least so many are away that no status had room to name.
+fn count_unnamed(walk: &Walk) -> u64 {
+    walk.seen.values().map(|seen| seen.status.gone_unnamed).max().unwrap_or(0).into()
+}
+
+/// Every node and gateway that anyone knows of, but for those that have left or been shut out.
+fn list_everyone(walk: &Walk) -> Everyone {
     let describe = |it: &Neighbour| json::Peer {
         id: json::RingId(it.id()),
         addr: it.contact.addr.to_string(),
@@ -110,14 +155,13 @@ async fn list_everyone(
     all.extend(
         walk.gateways_of_the_hour().map(|it| (it.contact.id(), (Some(it.contact), describe_guest(it)))),
     );
-    let shut_out = node.shut_out_nodes().await?;
     let is_out = |id: &Id| {
         walk.gone.get(id).is_some_and(Neighbour::has_left)
             || walk.revoked.contains(id)
-            || shut_out.contains(id)
+            || walk.shut_out.contains(id)
     };
     all.retain(|id, _| walk.seen.contains_key(id) || !is_out(id));
-    Ok(all)
+    all
 }
 
 /// `ids` must not be empty. `find_present` gives those of the keys that have a record by then.
@@ -128,19 +172,26 @@ pub(crate) async fn erase(
     find_present: impl Future<Output = Vec<json::Blob>>,
 ) -> Result<json::Erased, Failure> {
     let walk = Walk::whole_ring(node.clone()).await?;
-    let mut all = list_everyone(&walk, node).await?;
+    let mut all = list_everyone(&walk);
     let unnamed = json::Peer { id: json::RingId(own.id()), addr: own.addr.to_string(), host: String::new() };
     all.entry(own.id()).or_insert((None, unnamed)).0 = Some(own);
 
-    let order = |number, is_of_memory| Erasure { number, ids: ids.clone(), is_of_memory };
-    let targets = all.values().filter_map(|(contact, _)| *contact).collect();
-    let mut outcomes = ask_all(node, targets, order(fastrand::u64(..), false)).await;
-    for _ in 0..MEMORY_ROUNDS {
-        let ended = outcomes.iter().filter(|(_, outcome)| matches!(outcome, Outcome::Ended(_)));
-        let targets = ended.filter_map(|(id, _)| all[id].0).collect();
-        for (id, later) in ask_all(node, targets, order(fastrand::u64(..), true)).await {
-            outcomes.entry(id).and_modify(|outcome| outcome.add(later));
+    let mut outcomes = order_all(node, &all, &ids).await;
+    let mut unnamed = count_unnamed(&walk);
+    if unnamed == 0 && all.keys().all(|id| outcomes.get(id).is_some_and(Outcome::is_clean)) {
+        sleep(time_for_unnamed_gateways(&walk)).await;
+        let second = Walk::whole_ring(node.clone()).await?;
+        for id in walk.named.keys() {
+            let [before, after] = [&walk, &second].map(|it| it.seen.get(id).map(|seen| seen.status.me.boot));
+            if before.is_none() || before != after {
+                outcomes.entry(*id).and_modify(|outcome| *outcome = Outcome::Unsteady);
+            }
         }
+        let mut newcomers = list_everyone(&second);
+        newcomers.retain(|id, _| !all.contains_key(id));
+        outcomes.append(&mut order_all(node, &newcomers, &ids).await);
+        all.append(&mut newcomers);
+        unnamed = count_unnamed(&second);
     }
 
     let mut report = json::Erased::default();
@@ -170,6 +221,6 @@ pub(crate) async fn erase(
         }
     }
     report.away.sort_by_key(|node| !members.contains(&node.id.0));
-    report.others_away = report.away.drain(AWAY_LISTED_MAX.min(report.away.len())..).len() as u64;
+    report.others_away = unnamed + report.away.drain(AWAY_LISTED_MAX.min(report.away.len())..).len() as u64;
     Ok(report)
 }

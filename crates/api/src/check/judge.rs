@@ -87,6 +87,11 @@ pub(super) fn judge(walk: &Walk) -> Check {
         hosts: count_hosts(ring.iter().copied()) as u64,
         replicas: walk.seen.values().map(|seen| seen.status.replicas).max().unwrap_or(0),
         unreachable: json::Peer::list(silent),
+        others_away: walk
+            .gone
+            .iter()
+            .filter(|(id, it)| !it.has_left() && !walk.named.contains_key(id))
+            .count() as u64,
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),
         invitations: count_invitations(walk),
         worst_losses: worst_losses(&ring, &census),

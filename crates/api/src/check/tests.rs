@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Boot, Contact, Counters, Failure, Id, Intake, Located, Lost, NodeKey, Peer, PeerInfo, RangePhase,
-    RangeStatus, Request, Response, Roster, RosterInfo, Stall, Standing, Status, excused, placement,
+    Boot, Contact, Counters, Failure, GUESTS_MAX, Guest, Id, Intake, Located, Lost, NodeKey, Peer, PeerInfo,
+    RangePhase, RangeStatus, Request, Response, Roster, RosterInfo, Stall, Standing, Status, Vitals, excused,
+    placement,
 };
 use ringkeep_json::{Check, FindingKind, RecoveryRisk};
 use ringkeep_node::{Command, Handle};
@@ -41,6 +42,7 @@ pub(super) fn bare_status(me: Peer, replicas: u8) -> Status {
         lost_count: 0,
         left: Vec::new(),
         gone: Vec::new(),
+        gone_unnamed: 0,
         knows_all_peers: true,
         stock: Default::default(),
         counters: Counters::default(),
@@ -146,6 +148,9 @@ fn first_node(ring: Ring, live: fn(&mut Status, Duration)) -> Handle {
                     let is_lost =
                         copies.any(|it| it.phase == RangePhase::NoQuorum && id.is_within(it.start, it.end));
                     if is_lost { Err(Failure::Unavailable) } else { Ok(Response::Value(None)) }
+                }
+                Request::Erase(to, _) if ring.contains_key(&to.id()) => {
+                    Ok(Response::Erasing(ringkeep_core::ErasureState::Ended(Default::default())))
                 }
                 _ => Err(Failure::Unavailable),
             }
@@ -526,4 +531,53 @@ async fn a_node_that_has_altered_records_is_named_and_fails_no_check() {
     let check = check_while(ring, |_, _| ()).await;
     assert_eq!(Vec::from_iter(check.altered.iter().map(|it| (it.node.id.0, it.records))), [(id, 5)]);
     assert!(check.ok);
+}
+
+/// Erases a key in a ring of five whose runs are an hour old, unless `live` says otherwise. Gives the seconds too.
+async fn erase_while(live: fn(&mut Status, Duration)) -> (ringkeep_json::Erased, u64) {
+    let mut ring = settled_ring(5, 5, 3);
+    ring.values_mut().for_each(|it| it.vitals = Some(Vitals { seconds: 3600, ..Vitals::default() }));
+    let (own, began) = (ring.values().next().unwrap().me.contact, Instant::now());
+    let erased = super::erase(&first_node(ring, live), own, vec![Id(1)], async { Vec::new() }).await;
+    (erased.unwrap(), began.elapsed().as_secs())
+}
+
+fn gateway(number: u8) -> Guest {
+    let contact = Contact { key: NodeKey([number; 32]), addr: ([192, 0, 2, 2], 1).into() };
+    Guest { contact, invitation: None, is_older: false, seconds_ago: 0, release: None }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_outlasts_the_cache_of_any_gateway_that_it_may_not_know_of() {
+    let (erased, seconds) = erase_while(|_, _| ()).await;
+    assert_eq!((erased.done.len() as u64 + erased.others_done, seconds < 3), (5, true));
+    let restarted: fn(&mut Status, Duration) = |it, _| it.vitals.as_mut().unwrap().seconds = 0;
+    let left = |it: &mut Status, _| it.left = vec![(Id(7), 1)];
+    let crowded = |it: &mut Status, _| {
+        it.vitals.as_mut().unwrap().guests = vec![Guest { contact: it.me.contact, ..gateway(1) }; GUESTS_MAX]
+    };
+    for (live, least) in [(restarted, 11), (left, 11), (crowded, 16)] {
+        assert!(erase_while(live).await.1 >= least);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_is_not_complete_beside_a_node_or_gateway_that_its_first_walk_missed() {
+    let (erased, _) = erase_while(|it, time| {
+        let guests = Vec::from_iter((time.as_secs() > 5).then(|| gateway(1)));
+        it.vitals = Some(Vitals { guests, ..Vitals::default() });
+    })
+    .await;
+    assert_eq!(Vec::from_iter(erased.away.iter().map(|it| it.id.0)), [gateway(1).contact.id()]);
+
+    let (erased, _) = erase_while(|it, time| {
+        it.vitals = None;
+        if time.as_secs() > 5 && it.me.host == "host3" {
+            it.me = Peer::new(PeerInfo { boot: Boot(2), ..(*it.me).clone() });
+        }
+    })
+    .await;
+    assert_eq!(Vec::from_iter(erased.unfinished.iter().map(|it| &it.node.host)), ["host3"]);
+
+    assert_eq!(erase_while(|it, _| it.gone_unnamed = 7).await.0.others_away, 7);
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use ringkeep_core::census::Census;
 use ringkeep_core::{
-    Answer, Contact, Failure, Features, Guest, Id, Located, Lost, Neighbour, Peer, PeerInfo, Profile,
-    Request, Status,
+    Answer, Contact, Failure, Features, GUESTS_MAX, Guest, Id, Located, Lost, Neighbour, Peer, PeerInfo,
+    Profile, Request, Status,
 };
 use ringkeep_node::Handle;
 use tokio::time::{sleep, timeout};
@@ -52,6 +52,8 @@ pub(super) struct Walk {
     pub seen: BTreeMap<Id, Seen>,
     /// The nodes that this one has met and knows to be revoked, whether or not they are still in the ring.
     pub revoked: BTreeSet<Id>,
+    /// Those that a notice shuts out by name.
+    pub shut_out: HashSet<Id>,
     /// The ID of the invitation that each node joined with, for those that this one has met.
     pub invitations: HashMap<Id, String>,
     /// The callers that anyone has heard lately, and that its table lacks. Each is as it was heard last.
@@ -62,8 +64,10 @@ pub(super) struct Walk {
     pub lost_counts: HashMap<Vec<Id>, u32>,
     /// The last incarnation in which anyone saw each node leave for good.
     pub left: HashMap<Id, u64>,
-    /// Every node that anyone's register misses, by the latest word on it. Some may be back.
+    /// Every node that anyone's register misses, by the latest word on it, unless it is shut out. Some may be back.
     pub gone: BTreeMap<Id, Neighbour>,
+    /// Whether some node may have more guests than it named.
+    pub lacks_guests: bool,
     to_ask: VecDeque<Id>,
 }
 
@@ -79,12 +83,14 @@ impl Walk {
             named: HashMap::new(),
             seen: BTreeMap::new(),
             revoked: BTreeSet::new(),
+            shut_out: HashSet::new(),
             invitations: HashMap::new(),
             guests: BTreeMap::new(),
             lost: BTreeMap::new(),
             lost_counts: HashMap::new(),
             left: HashMap::new(),
             gone: BTreeMap::new(),
+            lacks_guests: false,
             to_ask: VecDeque::new(),
         };
         let peers = [&own.me].into_iter().chain(&own.successors).chain(&starts).chain(&known);
@@ -98,6 +104,9 @@ impl Walk {
             walk.invitations.insert(met.id, met.invitation.to_string());
             met.guest.into_iter().for_each(|guest| walk.note_guest(guest));
         }
+        // Without the list, those are only called away.
+        walk.shut_out = walk.node.shut_out_nodes().await.unwrap_or_default();
+        walk.gone.retain(|id, _| !walk.shut_out.contains(id));
         Ok(walk)
     }
 
@@ -154,6 +163,7 @@ impl Walk {
 
     fn record(&mut self, mut status: Status, before: Option<Seen>) {
         self.named.insert(status.me.id(), status.me.clone());
+        self.lacks_guests |= status.vitals.as_ref().is_some_and(|vitals| vitals.guests.len() >= GUESTS_MAX);
         let guests = status.vitals.iter_mut().flat_map(|vitals| std::mem::take(&mut vitals.guests));
         guests.for_each(|guest| self.note_guest(guest));
         let lost = std::mem::take(&mut status.lost);

@@ -26,13 +26,16 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
     place.fails(&format!("recover --data node0 --range 00000000..00000001 --yes {at}"), "is not among");
 
     let lost = check(&place).unwrap().no_quorum;
-    place.ok(&format!("recover --data node0 --range {}..{} --yes {at}", lost[0].start, lost[0].end));
+    place.ok(&format!(
+        "recover --data node0 --range {}..{} --yes --most-are-gone {at}",
+        lost[0].start, lost[0].end
+    ));
     let left = check(&place).unwrap().no_quorum;
     assert_eq!(left.len(), 2);
     for (left, lost) in left.iter().zip(&lost[1..]) {
         assert_eq!((left.start, left.end, &left.survivors), (lost.start, lost.end, &lost.survivors));
     }
-    place.ok(&format!("recover --data node0 --yes {at}"));
+    place.ok(&format!("recover --data node0 --yes --most-are-gone {at}"));
     place.settle([0, 3, 4]);
     place.ok(&format!("delete key7 {at}"));
 
@@ -66,7 +69,7 @@ fn recover_refuses_through_a_node_that_reaches_few_of_the_ring() {
     // All stop before any range can move.
     ring[3..].iter().for_each(|node| signal(node.pid(), Signal::STOP));
     ring.truncate(3);
-    place.fails(&format!("recover --data node0 --yes {at}"), "reaches only a small part of the ring");
+    place.fails(&format!("recover --data node0 --yes {at}"), "smaller side of a cut");
     assert_eq!(check(&place).unwrap().healthy_ranges, 0);
     place.ok(&format!("recover --data node0 --yes --most-are-gone {at}"));
     assert_eq!(place.records(0), records);
@@ -86,7 +89,7 @@ fn an_undo_file_from_before_a_recovery_revives_nothing_and_a_new_one_does() {
     ring.truncate(1);
     ring.extend([3, 4].map(|node| place.node(node)));
     place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
-    place.ok(&format!("recover --data node0 --yes {at}"));
+    place.ok(&format!("recover --data node0 --yes --most-are-gone {at}"));
     place.settle([0, 3, 4]);
 
     assert_eq!(place.run(&format!("import undo {at}")).status.code(), Some(4));
@@ -125,7 +128,7 @@ impl Recovered {
         }
         ring.extend([3, 4].map(|node| place.node(node)));
         place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
-        place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
+        place.ok(&format!("recover --data node0 --yes --most-are-gone {}", place.at(0)));
         Recovered { place, ring, away, paused }
     }
 
@@ -317,7 +320,8 @@ fn recover_does_not_do_without_a_copy_that_it_listed() {
     ring.truncate(1);
     let _newcomers = [3, 4, 5].map(|node| place.node(node));
     place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 4));
-    let mut command = place.spawn(&format!("recover --data node0 --yes {}", place.at(3)), "recover");
+    let mut command =
+        place.spawn(&format!("recover --data node0 --yes --most-are-gone {}", place.at(3)), "recover");
     place.until("the copy is listed", || place.read("recover.log").contains("Recovery keeps"));
     ring.pop();
     // Long enough to have started the ranges empty.
@@ -342,7 +346,7 @@ fn a_recovery_on_two_hosts_changes_nothing_and_asks_for_a_third() {
     assert!(told.contains("no intact majority") && !told.contains("Add nodes"), "{told}");
     let _third = place.node(5);
     place.until("it has joined", || check(&place).is_some_and(|check| check.nodes == 3));
-    place.ok(&recover);
+    place.ok(&format!("{recover} --most-are-gone"));
     place.settle([0, 1, 5]);
     assert_eq!(place.records(5), records);
 }
@@ -374,7 +378,8 @@ fn the_command_outlasts_its_orders_when_the_quorum_comes_back() {
     ring[1..].iter().for_each(|node| signal(node.pid(), Signal::STOP));
     let _newcomers = [3, 4].map(|node| place.node(node));
     place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
-    let mut command = place.spawn(&format!("recover --data node0 --yes {}", place.at(3)), "recover");
+    let mut command =
+        place.spawn(&format!("recover --data node0 --yes --most-are-gone {}", place.at(3)), "recover");
     place.until("it has an order", || place.status(0).is_some_and(|it| !it.recovering.is_empty()));
     signal(ring[0].pid(), Signal::STOP);
     ring[1..].iter().for_each(|node| signal(node.pid(), Signal::CONT));
@@ -396,7 +401,7 @@ fn the_command_does_not_wait_for_an_agent_that_has_left_after_its_work() {
     place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 4));
     assert_eq!(place.send(0, "POST /v1/leave", ""), 202);
     let began = std::time::Instant::now();
-    place.ok(&format!("recover --data node0 --yes {}", place.at(3)));
+    place.ok(&format!("recover --data node0 --yes --most-are-gone {}", place.at(3)));
     assert!(began.elapsed() < ringkeep_core::RecoveryOrder::SILENCE_MAX);
     assert!(ring[0].wait().success());
 }
@@ -412,6 +417,6 @@ fn a_damaged_node_whose_peers_are_all_gone_is_recovered_with_the_newcomers_that_
     std::fs::remove_file(place.path("node0/store/witness")).unwrap();
     let _ring = [0, 3, 4].map(|node| place.node(node));
     place.until("they are one ring", || check(&place).is_some_and(|check| check.nodes == 3));
-    place.ok(&format!("recover --data node0 --yes --doubtful keep {}", place.at(3)));
+    place.ok(&format!("recover --data node0 --yes --most-are-gone --doubtful keep {}", place.at(3)));
     assert_eq!(place.records(3), records);
 }

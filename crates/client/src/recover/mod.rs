@@ -17,7 +17,7 @@ use serde_json::json;
 
 use self::outstanding::Outstanding;
 use crate::Exit;
-use crate::check::{describe_lost, is_intact, walk};
+use crate::check::{awaits_upgrade, describe_lost, is_intact, walk};
 use crate::http::{Client, Request};
 use crate::progress::Progress;
 use crate::words::{self, count, note, print_json, print_lines};
@@ -48,7 +48,7 @@ pub struct Args {
     /// Don't ask first
     #[arg(long)]
     yes: bool,
-    /// Go ahead though most of the ring doesn't answer. Check first that it is not this node's network that is down
+    /// Go ahead though half of the ring or more doesn't answer. Check first that it is not this node's network that is down
     #[arg(long, conflicts_with = "intact")]
     most_are_gone: bool,
     /// What to do with keys that only a cache has, or that a damaged disk may have seen deleted [default: name them, and leave their ranges alone]
@@ -107,7 +107,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     });
     let (mut tasks, mut doubts) = (Vec::new(), Doubts::default());
     let is_wanted = |range: &&LostRange| is_intact(range) || !args.intact;
-    let is_ready = |range: &&LostRange| can_be_seated(&check, range) && range.must_upgrade.is_empty();
+    let is_ready = |range: &&LostRange| can_be_seated(&check, range) && !awaits_upgrade(range);
     for range in listed.iter().filter(is_wanted).filter(is_ready) {
         let agreed = plan_of(range)?;
         date(&agreed, &check)?;
@@ -293,7 +293,7 @@ async fn carry_out(
             if is_filling || lost.iter().any(|range| range.is_recovering) {
                 moved_at = Instant::now();
             }
-            let is_ready = |range: &&LostRange| !range.is_recovering && range.must_upgrade.is_empty();
+            let is_ready = |range: &&LostRange| !range.is_recovering && !awaits_upgrade(range);
             for range in lost.into_iter().filter(|_| !task.is_over).filter(is_ready) {
                 let plan = plan_of(range)?;
                 let now = date(&plan, &check)?;

@@ -1,42 +1,55 @@
-//! A node behind a cut sees a ring that has lost nearly every range. A recovery there would start them empty, and win
-//! over the rest of the ring once the cut heals.
+//! To the nodes on one side of a cut, the rest look dead. A recovery there would win over the other side's writes once the
+//! cut heals. So only the side that is plainly the larger may recover unasked.
 
 use anyhow::ensure;
 use ringkeep_json::{Check, LostRange};
 
 use crate::words::count;
 
-/// The share of the IDs that may have no copy. Nodes soon forget the peers that they have lost, but not their ranges.
-const UNHELD_MAX: f64 = 0.99;
+/// A smaller ring's share of the IDs is much a matter of chance. A larger one has too many former nodes to count them.
+const LARGE_RING_MIN: u64 = 100;
 
 fn share_of_ids(range: &LostRange) -> f64 {
     range.start.0.distance_to(range.end.0).wrapping_sub(1) as f64 / u128::MAX as f64
 }
 
-fn is_sliver(answered: u64, silent: u64, unheld: f64) -> bool {
-    silent > 2 * answered || silent > 0 && unheld > UNHELD_MAX
+/// The silent nodes that count against those which answered.
+fn count_silent(check: &Check) -> u64 {
+    check.unreachable.len() as u64 + if check.nodes < LARGE_RING_MIN { check.others_away } else { 0 }
+}
+
+/// `elsewhere` is the share of the IDs whose quorum may be among the silent. That shows a smaller side which has
+/// forgotten the rest, or has taken in new nodes.
+fn is_larger_side(answered: u64, silent: u64, elsewhere: f64) -> bool {
+    silent == 0 || silent < answered && elsewhere < if answered < LARGE_RING_MIN { 0.99 } else { 0.5 }
 }
 
 pub fn ensure_enough(check: &Check) -> anyhow::Result<()> {
-    let unheld = check.no_quorum.iter().filter(|range| range.survivors.is_empty()).map(share_of_ids).sum();
-    let silent = check.unreachable.len() as u64;
+    let is_elsewhere = |range: &&LostRange| range.waiting_for.len() >= range.survivors.len();
+    let elsewhere = check.no_quorum.iter().filter(is_elsewhere).map(share_of_ids).sum();
+    let silent = count_silent(check);
     ensure!(
-        !is_sliver(check.nodes, silent, unheld),
-        "nothing was changed: this node reaches only a small part of the ring. {} answered, at least {silent} did not, \
-         and {:.0}% of the keys have no copy in reach. If it is cut off, a recovery here would undo the writes of all \
-         the others. Run `ringkeep check` through a node on another network. Only if the rest are gone for good, pass \
-         --most-are-gone",
+        is_larger_side(check.nodes, silent, elsewhere),
+        "nothing was changed: this node may be on the smaller side of a cut. {} answered, at least {silent} did not, \
+         and those may be serving {:.0}% of the keys. A recovery here would undo their writes. Run `ringkeep check` \
+         through a node on another network. Only if the rest are gone for good, pass --most-are-gone",
         count(check.nodes, "node"),
-        100.0 * unheld.abs(),
+        100.0 * elsewhere.abs(),
     );
     Ok(())
 }
 
 #[test]
-fn a_ring_that_has_lost_two_thirds_is_no_sliver_and_three_neighbours_of_thousands_are() {
-    let rings = [(3, 6, 0.7), (3, 0, 1.0), (3, 7, 0.4), (3, 4, 0.999)];
-    assert_eq!(
-        rings.map(|(answered, silent, unheld)| is_sliver(answered, silent, unheld)),
-        [false, false, true, true]
-    );
+fn only_a_side_with_most_of_the_nodes_and_of_a_large_rings_keys_is_the_larger() {
+    let larger = [(4, 3, 0.7), (3, 0, 1.0), (5, 2, 0.9), (11_000, 8_000, 0.4)];
+    let in_doubt = [(3, 4, 0.3), (3, 3, 0.3), (3, 2, 1.0), (9_600, 9_000, 0.54)];
+    let judge = |(answered, silent, elsewhere)| is_larger_side(answered, silent, elsewhere);
+    assert_eq!((larger.map(judge), in_doubt.map(judge)), ([true; 4], [false; 4]));
+}
+
+#[test]
+fn a_small_ring_counts_the_nodes_that_only_its_registers_have() {
+    let is_refused =
+        |nodes, others_away| ensure_enough(&Check { nodes, others_away, ..Check::default() }).is_err();
+    assert_eq!([is_refused(10, 9), is_refused(10, 10), is_refused(20_000, 90_000)], [false, true, false]);
 }

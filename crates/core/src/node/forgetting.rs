@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use super::Node;
 use crate::replica::leave::Departure;
-use crate::types::{ERASED_KEYS_MAX, Erasure, ErasureState, Sender, Status, Time, Wipe, Wiped, secs};
+use crate::types::{
+    Contact, ERASED_KEYS_MAX, Erasure, ErasureState, Neighbour, Sender, Status, TOUCH_LIFE, Time, Wipe,
+    Wiped, secs,
+};
 use crate::wire::{ErasureNews, ToEntry};
 
 /// The caches that only spare bytes make room by size, which in a quiet ring is never.
 pub(super) const SPARE_VALUES_LIFE: Duration = secs(3600);
-/// A node that hears nobody for so long may be missing an order, and `erase` may not know of it if it is a gateway.
-const TOUCH_LIFE: Duration = secs(10);
 
 impl Node {
     pub(super) fn forget_if_out_of_touch(&mut self) {
@@ -38,7 +39,11 @@ impl Node {
 
     pub(super) fn handle_erasure_news(&mut self, from: &Sender, news: ErasureNews) {
         match news {
-            ErasureNews::Gone(gone) => self.register.take_over(&self.cx, &self.ring, gone),
+            ErasureNews::Gone(gone) => self.register.share(&self.cx, &self.ring, gone),
+            ErasureNews::Left { host, away, unregistered } => {
+                let leaver = Neighbour { contact: from.contact, host, turn: 1 };
+                self.register.inherit(&self.cx, &self.ring, leaver, away, unregistered)
+            }
             news => self.erasures.handle_news(&mut self.cx, self.replica.disk_mut(), from, news),
         }
         self.forget_erased();
@@ -52,6 +57,11 @@ impl Node {
         }
         self.erasures.pursue(&mut self.cx, self.replica.disk_mut());
         self.forget_erased();
+    }
+
+    /// Makes room in its status for the nodes that are away and may return.
+    pub fn forget_shut_out(&mut self, is_shut_out: impl Fn(&Contact) -> bool) {
+        self.register.forget_shut_out(is_shut_out);
     }
 
     fn forget_erased(&mut self) {

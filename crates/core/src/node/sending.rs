@@ -5,9 +5,8 @@ use std::time::Duration;
 use super::Node;
 use crate::context::budget::NEIGHBOURS;
 use crate::context::uplink::Uplink;
-use crate::replica::leave::Departure;
 use crate::serve::Line;
-use crate::types::{Contact, Delays, Fitness, Peer, Stop};
+use crate::types::{Contact, Delays, Fitness, Peer};
 use crate::wire::ring::{Echo, OverlayMessage};
 use crate::wire::{Message, Packet, Transmit};
 
@@ -58,7 +57,7 @@ impl Node {
         // A node that hears nothing is cut off. Its lost pings would pass for a slow line, long after the cut has ended.
         let is_due = crosses_uplink && self.cx.budget.wants_ping();
         let ping = if is_due && std::mem::take(&mut self.cx.links.has_heard) { self.ping() } else { None };
-        if let Some(Departure::Lingering { stop: Stop::Left, .. }) = self.replica.departure() {
+        if self.replica.departure().is_some_and(|it| it.is_leave() && it.is_off_ring()) {
             // Whoever hears from this node would otherwise trust it with a write just after it has stopped.
             let farewell = Message::Overlay(self.ring.farewell());
             self.cx.outbox.values_mut().for_each(|messages| messages.push(farewell.clone()));

@@ -1,12 +1,15 @@
 //! An operator's order that a node is to keep no copy of some deleted keys' values.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
 use crate::types::{Id, Mark};
 
 pub const ERASED_KEYS_MAX: usize = 256;
+/// A node that hears nobody for so long drops its cache, as `erase` may not know of it if it is a gateway.
+pub const TOUCH_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]

@@ -60,6 +60,9 @@ pub struct Status {
     /// The nodes that have been next to it, however long ago, and are not on the ring.
     #[cbor(n(27), default, skip_if = "Vec::is_empty")]
     pub gone: Vec<Neighbour>,
+    /// How many more of those are away.
+    #[cbor(n(28), default, skip_if = "crate::types::codec::is_zero")]
+    pub gone_unnamed: u32,
 }
 
 impl Status {
@@ -122,7 +125,7 @@ pub struct Lost {
 pub struct Neighbour {
     #[n(0)] pub contact: Contact,
     #[n(1)] pub host: String,
-    /// Goes up when it says that it has left for good, and again if it takes that back. The highest is the latest.
+    /// Goes up with its last word, and again if it comes back on another disk. The highest is the latest.
     #[n(2)] pub turn: u32,
 }
 

@@ -33,6 +33,9 @@ pub struct HostCondition {
     #[cbor(skip)] pub new_requests: RequestCounts,
 }
 
+/// A status names no more of its node's guests.
+pub const GUESTS_MAX: usize = 128;
+
 /// Clients' requests that entered at a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 #[rustfmt::skip]

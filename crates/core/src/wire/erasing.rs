@@ -15,4 +15,6 @@ pub enum ErasureNews {
     #[n(2)] Orders { #[n(0)] digest: u64, #[n(1)] orders: Vec<PastErasure> },
     /// The nodes that the sender's register misses, for its successor to remember too.
     #[n(3)] Gone(#[n(0)] Vec<Neighbour>),
+    /// A leaver's last word, with what its register had of nodes that are away. Any node of 0.5.1 may be sent it.
+    #[n(4)] Left { #[n(0)] host: String, #[n(1)] away: Vec<Neighbour>, #[n(2)] unregistered: u32 },
 }

@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 
-use ringkeep_core::{Boot, Contact, Guest, NodeKey, Release};
+use ringkeep_core::{Boot, Contact, GUESTS_MAX, Guest, NodeKey, Release};
 
 use super::datagram::{Header, SessionId, name_of};
 use super::releases::{FIRST_COUNTER, draw_session};
@@ -26,8 +26,6 @@ pub const MAPPING_LIFE_MAX: Tick = 300 * TICKS_A_SECOND;
 const GUEST_LIFE: Tick = 3600 * TICKS_A_SECOND;
 /// A former member's neighbours name it for longer. In a large ring an hour's dead would crowd the gateways out.
 const FORMER_MEMBER_LIFE: Tick = 120 * TICKS_A_SECOND;
-/// So many fit in a status.
-const GUESTS_MAX: usize = 128;
 
 pub struct Peer {
     pub key: NodeKey,

@@ -405,6 +405,7 @@ impl World {
                 let wall_clock = self.now + self.rng.u64(..=self.settings.wall_clock_error);
                 node.set_wall_clock(machine.clock.read(self.now), Duration::from_micros(wall_clock));
                 machine.process = Some(Process {
+                    leaving: node.has_left(),
                     node,
                     switchboard: Default::default(),
                     counters: Default::default(),
@@ -412,7 +413,6 @@ impl World {
                     paused: None,
                     backlog: Vec::new(),
                     shifts: Vec::new(),
-                    leaving: false,
                     shutting_down: false,
                     intake: Intake::Open,
                     flush_due: false,

@@ -3,7 +3,7 @@
 use ringkeep_core::wire::ToEntry;
 use ringkeep_core::{FeedStart, Filter, Follow, Id, Interest, Message, Request, Response, Span};
 use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
-use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Micros, Ring, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
 const SLEEPER: usize = 0;
 const LEAVER: usize = 13;
@@ -97,7 +97,7 @@ fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_orderer(
     // So that the old orderer is heard too, it answers a question as it goes.
     assert!(ring.ask(SLEEPER, Request::Inspect(Some(ring.world.machines[LEAVER].contact)))?.is_ok());
     ring.run_for(500 * MS)?;
-    assert_eq!(ring.world.machines[LEAVER].fate, Fate::Left);
+    assert!(ring.world.machines[LEAVER].has_left());
     assert!(ring.put(SLEEPER, &key)?.is_ok());
     Ok(())
 }

@@ -59,7 +59,7 @@ impl Erasures {
                     self.ask(cx, &from.contact);
                 }
             }
-            ErasureNews::Gone(_) => {}
+            ErasureNews::Gone(_) | ErasureNews::Left { .. } => {}
         }
     }
 

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use crate::context::routes::ROUTE_LIFE;
 use crate::placement;
 use crate::replica::clearance::Clearance;
+use crate::replica::disk::{Barrier, Meta};
 use crate::replica::env::Env;
 use crate::replica::transfer::has_orphans;
 use crate::types::{Id, Intake, Peer, Roster, Span, Stop, Time, hosts_min, ms, secs};
@@ -19,6 +20,8 @@ const OFFER_LIFE: Duration = secs(10);
 const REMINDER_LIFE: Duration = secs(3);
 /// A fellow member that was heard this lately counts as a host that could stay.
 const HEARD_LIFE: Duration = secs(15);
+/// How long a node that has left waits for its disk to say so. If that fails, its neighbours go on calling it away.
+const LAST_SYNC_MAX: Duration = secs(5);
 const OFFERS_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,10 +80,29 @@ pub(crate) enum Departure {
     Leaving { clearance: Option<Clearance>, was_blocked: bool },
     /// Off the ring, but still there to redirect writes that were routed before others heard.
     Lingering { until: Time, give_up_at: Time, stop: Stop },
+    /// It takes no more part in any range. Once `saved` is synced no later run will either, and it may say so.
+    Left { saved: Barrier, give_up_at: Time },
 }
 
 impl Departure {
     const LEAVING: Departure = Departure::Leaving { clearance: None, was_blocked: false };
+
+    /// The end of a leave that a crash broke off. A node that has seats has run an earlier release since.
+    pub fn resume(env: &mut Env) -> Option<Departure> {
+        env.disk.meta::<bool>(Meta::HasLeft).filter(|has_left| *has_left)?;
+        if env.disk.slots.holds_any() {
+            env.disk.set_meta(Meta::HasLeft, &false);
+            return None;
+        }
+        env.ring.depart(env.cx);
+        Some(Departure::left(env))
+    }
+
+    fn left(env: &mut Env) -> Departure {
+        env.disk.set_meta(Meta::HasLeft, &true);
+        env.cx.wake_after(ms(50));
+        Departure::Left { saved: env.disk.full_barrier(), give_up_at: env.cx.now + LAST_SYNC_MAX }
+    }
 
     pub fn leave(env: &Env) -> Result<Departure, CannotLeave> {
         if !env.ring.is_joined() && !env.cx.config.gateway {
@@ -110,7 +132,7 @@ impl Departure {
     pub fn clearance(&mut self) -> Option<&mut Clearance> {
         match self {
             Departure::Leaving { clearance, .. } => clearance.as_mut(),
-            Departure::Lingering { .. } => None,
+            Departure::Lingering { .. } | Departure::Left { .. } => None,
         }
     }
 
@@ -124,8 +146,16 @@ impl Departure {
         !matches!(self, Departure::Lingering { stop: Stop::ShutDown, .. })
     }
 
+    pub fn is_off_ring(&self) -> bool {
+        !matches!(self, Departure::Leaving { .. })
+    }
+
+    pub fn has_left(&self) -> bool {
+        matches!(self, Departure::Left { .. })
+    }
+
     pub fn refuses_clients(&self, now: Time) -> bool {
-        matches!(self, Departure::Lingering { until, .. } if now >= *until)
+        self.has_left() || matches!(self, Departure::Lingering { until, .. } if now >= *until)
     }
 
     /// Returns the reason to stop, once it is time.
@@ -166,7 +196,16 @@ impl Departure {
             Departure::Lingering { until, give_up_at, stop } => {
                 env.cx.wake_after(ms(50));
                 let is_needed = is_needed || *stop == Stop::Left && env.dropped.is_in_demand(now);
-                (env.cx.is_due(*until) && !is_needed || env.cx.is_due(*give_up_at)).then(|| stop.clone())
+                let is_over = env.cx.is_due(*until) && !is_needed || env.cx.is_due(*give_up_at);
+                if is_over && *stop == Stop::Left && !env.cx.config.gateway {
+                    *self = Departure::left(env);
+                    return None;
+                }
+                is_over.then(|| stop.clone())
+            }
+            Departure::Left { saved, give_up_at } => {
+                env.cx.wake_after(ms(50));
+                (!env.disk.is_synced(*saved) && now >= *give_up_at).then_some(Stop::Left)
             }
         }
     }

@@ -1,0 +1,79 @@
+"""`recover` refuses where the node that it asks can't see enough."""
+
+import json
+import subprocess
+import threading
+import zlib
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+from harness import RINGKEEP, Node, wait_for
+from lab import Lab, cut
+
+
+def recover(lab: Lab, url: str) -> subprocess.CompletedProcess[bytes]:
+    line = [str(RINGKEEP), "recover", f"--data={lab.founder}", f"--node={url}", "--yes"]
+    return subprocess.run(line, check=False, capture_output=True, timeout=120)
+
+
+def assert_is_refused(lab: Lab, node: Node) -> None:
+    ran = recover(lab, node.url)
+    assert (ran.returncode, b"smaller side of a cut" in ran.stderr) == (2, True), ran
+
+
+def test_a_cut_off_third_is_refused_a_recovery(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        lab = Lab(tmp_path, stack, replicas=7)
+        nodes = lab.form(7)
+        assert nodes[0].http("PUT", "/v1/keys/k", b"old").status == 201
+        cut(lab, nodes[:3], nodes[3:])
+        wait_for(lambda: nodes[3].http("PUT", "/v1/keys/k", b"new").status == 204, "a put on the larger side")
+
+        def has_no_quorum() -> bool:
+            check = nodes[0].http("GET", "/v1/check").json
+            return check.get("nodes") == 3 and len(check["no_quorum"]) == 7
+
+        wait_for(has_no_quorum, "the smaller side to see the cut")
+        assert_is_refused(lab, nodes[0])
+
+
+def test_a_cut_off_node_is_refused_a_recovery_beside_newcomers(lab: Lab) -> None:
+    node = lab.form(3)[0]
+    for process in lab.processes[1:]:
+        process.kill()
+    lab.add()
+    lab.add()
+    wait_for(lambda: node.http("GET", "/v1/check").json.get("nodes") == 3, "the newcomers")
+    assert_is_refused(lab, node)
+
+
+def test_an_old_nodes_walk_is_refused_a_recovery(lab: Lab) -> None:
+    desk = lab.form(5)[0]
+    for process in lab.processes[3:]:
+        process.kill()
+    wait_for(lambda: len(desk.http("GET", "/v1/check").json.get("no_quorum", [])) > 0, "a lost range")
+
+    class AsOldNode(BaseHTTPRequestHandler):
+        """Release 0.5.0 says nothing of caches."""
+
+        def do_GET(self) -> None:
+            answer = desk.http("GET", self.path).json
+            for lost in answer.get("no_quorum", []):
+                del lost["cached"], lost["must_upgrade"]
+            body = json.dumps(answer).encode()
+            self.send_response(200)
+            self.send_header("Content-Type", "application/json")
+            self.send_header(
+                "Ringkeep-Receipt", f"{self.headers['Ringkeep-Request-Id']} 200 {zlib.crc32(body):08x}"
+            )
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), AsOldNode) as old:
+        threading.Thread(target=old.serve_forever, daemon=True).start()
+        ran = recover(lab, f"http://127.0.0.1:{old.server_port}")
+        old.shutdown()
+    assert ran.returncode == 4, ran
+    assert b"has no quorum" in ran.stdout
+    assert b"upgrade    the --node" in ran.stdout
