@@ -62,7 +62,9 @@ fn hindrance(status: &Status) -> Option<&'static str> {
     } else if status.problems.iter().any(|problem| problem == LACKS_HEIRS) {
         Some(LACKS_HEIRS)
     } else if status.ranges.is_empty() && status.leave_waits {
-        Some("A range near it doesn't answer. The node's log names it, and `ringkeep check` says what to do.")
+        Some(
+            "A range near it doesn't answer, or one that it has a spare copy of. The node's log names it, and `ringkeep check` says what to do.",
+        )
     } else {
         None
     }

@@ -268,3 +268,28 @@ fn a_walk_names_an_agent_that_is_too_old_for_the_listed_caches() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn a_leave_waits_while_a_far_range_of_which_it_has_a_spare_copy_has_no_quorum() -> Checked {
+    for (age, table) in [(0, Table::Records), (LOOSE_LIFE, Table::Cache)] {
+        let mut story = Story::filled(Settings::default())?;
+        let (written, Story { ring, span, keys, .. }) = (story.versions()?, &mut story);
+        // So many come between that no roster of the range could name a former member.
+        span.last.0 -= 40;
+        let newcomers = Vec::from_iter((0..30).map(|n| ring.join_at(Id(span.last.0 + n as u128), 7 + n)));
+        let holds = |ring: &mut Ring, m: usize| ring.range_at(m, &keys[0]).is_some();
+        ring.wait(|ring| ring.running().into_iter().filter(|m| holds(ring, *m)).eq(7..10))?;
+        ring.run_for(age)?;
+        let id = Id::of_key(keys[0].as_bytes());
+        let leaver =
+            FORMER.into_iter().rfind(|m| ring.world.machines[*m].disk.ids(table).contains(&id)).unwrap();
+        story.lose(&newcomers[..3])?;
+        story.ring.world.leave(leaver);
+        story.ring.run_for(60 * SECOND)?;
+        assert!(story.ring.world.machines[leaver].is_running(), "it has left with a copy in {table:?}");
+        story.recover(Some(Doubtful::Keep))?;
+        assert_eq!(story.versions()?, written);
+        story.ring.wait(|ring| !ring.world.machines[leaver].is_running())?;
+    }
+    Ok(())
+}

@@ -159,7 +159,13 @@ impl Departure {
     }
 
     /// Returns the reason to stop, once it is time.
-    pub fn advance(&mut self, env: &mut Env, offers: &Offers, is_needed: bool) -> Option<Stop> {
+    pub fn advance(
+        &mut self,
+        env: &mut Env,
+        offers: &Offers,
+        is_needed: bool,
+        has_spares: bool,
+    ) -> Option<Stop> {
         let (now, has_seats) = (env.cx.now, env.disk.slots.holds_any());
         match self {
             Departure::Leaving { clearance, .. } if has_seats || offers.are_open(now) => {
@@ -172,7 +178,7 @@ impl Departure {
                 let is_clear = env.cx.config.gateway
                     || clearance.get_or_insert_with(|| Clearance::begin(env)).pursue(env);
                 clearance.iter_mut().for_each(|clearance| clearance.say_why_a_leave_waits(env));
-                if !is_clear || is_blocked(env) || env.cx.has_tenants {
+                if !is_clear || has_spares || is_blocked(env) || env.cx.has_tenants {
                     return None;
                 }
                 env.ring.leave(env.cx);

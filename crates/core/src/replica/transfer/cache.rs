@@ -157,6 +157,13 @@ impl Cache {
         spans.chunks(spans.len() / SPANS_SHOWN_MAX + 1).map(join).collect()
     }
 
+    /// It errs toward a row, until the disk has answered.
+    pub fn first_row(&self, env: &mut Env) -> Option<Id> {
+        let span = Span::from(self.expiries.iter().next()?.0);
+        let rows = env.disk.first_cached(span, 1, 1).map(|(_, rows)| rows);
+        Some(rows.and_then(|rows| Some(rows.first()?.0)).unwrap_or(span.first))
+    }
+
     pub fn overlaps(&self, span: Span) -> bool {
         self.expiries.overlaps(&span.range())
     }

@@ -100,6 +100,11 @@ impl Transfer {
         }
     }
 
+    /// See [`Purge::clear_out`].
+    pub fn clear_out(&mut self, env: &mut Env) -> bool {
+        self.purge.clear_out(env, &self.cache)
+    }
+
     pub fn cached_spans(&self) -> Vec<Span> {
         self.cache.spans()
     }

@@ -10,18 +10,22 @@ use super::quorums::{Quorums, Step};
 use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::Slot;
-use crate::types::{Id, Intake, Span, Time, ms, secs};
+use crate::types::{Id, Intake, Notice, Span, Time, ms, secs};
 
 const LOOK_INTERVAL: Duration = secs(1);
 pub(super) const STEP_RECORDS: usize = 512;
 pub(super) const STEP_LEN: usize = 1 << 20;
 const STEP_INTERVAL: Duration = ms(20);
+/// A leave that has waited so long for one range says so.
+const NOTICE_WAIT: Duration = secs(10);
 
 #[derive(Default)]
 pub(super) struct Purge {
     /// When to delete what is in each span that is neither held nor being filled. Never, once it is empty.
     due: RangeInclusiveMap<Id, Time>,
     look_at: Time,
+    /// The first spare row that holds a leave up, and when to say so.
+    awaited: Option<(Id, Time)>,
 }
 
 impl Purge {
@@ -32,6 +36,27 @@ impl Purge {
 
     pub fn look_now(&mut self, env: &mut Env) {
         self.look_at = env.cx.wake_after(Duration::ZERO);
+    }
+
+    /// For a leaver with no seats, whose cache is going anyway. Makes every loose row due, and returns whether any spare
+    /// row is left. Each goes only once its range is known to be served, so the node takes no last copy along.
+    pub fn clear_out(&mut self, env: &mut Env, cache: &Cache) -> bool {
+        let (now, mut first) = (env.cx.now, cache.first_row(env));
+        for (part, slot) in env.disk.slots.parts(Span::ALL) {
+            if matches!(slot, Some(Slot::Fence(_)))
+                && let Some(id) = first_row(env, part).unwrap_or(Some(part.first))
+            {
+                self.due.insert(part.range(), now);
+                (first, self.look_at) = (first.or(Some(id)), now);
+            }
+        }
+        let since_before = self.awaited.filter(|(id, _)| Some(*id) == first);
+        self.awaited = since_before.or(first.map(|id| (id, now + NOTICE_WAIT)));
+        if let Some((id, notice_at)) = self.awaited.as_mut().filter(|(_, at)| now >= *at) {
+            *notice_at = Time::NEVER;
+            env.cx.notify(Notice::LeaveWaits(*id));
+        }
+        first.is_some()
     }
 
     /// Deletes a little at a time.
