@@ -1,5 +1,7 @@
 # `--doubtful keep` did not serve the keys that it had named
 
+> Superseded in part by [A stale cache beat a newer member](a-stale-cache-beat-a-newer-member.md).
+
 **Found by** an independent test of [recoveries that read caches](../decisions/a-recovery-reads-caches.md), in a ring that was upgraded from 0.5.0.
 
 **How it showed.** Beside a member that had been off for long, `recover --doubtful keep` exited 0. All 56 new keys that it had named gave 404, and all 62 replaced ones their old values. If that member still ran 0.5.0, plain `recover` listed the caches, read none, and exited 0.
@@ -14,4 +16,4 @@ Also `a_value_that_an_undated_row_replaces_is_set_aside_and_an_altered_disk_repl
 
 **Cost.** Such a range stays down until one node is upgraded.
 
-**Still open.** A `--node` of 0.5.0 lists no caches. Refusing it would stop every recovery in a ring that has yet to be upgraded, so it is a [known issue](../../docs/known-issues.md).
+**Left open.** A `--node` of 0.5.0 lists no caches. Refusing it would stop every recovery in a ring that has yet to be upgraded, so it became a known issue. [It is refused now](a-cut-off-third-could-recover.md).

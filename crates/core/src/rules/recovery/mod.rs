@@ -15,7 +15,7 @@ use self::caches::Outcome;
 use super::{Cell, Holding, Slot, Votes};
 use crate::types::codec::is_false;
 use crate::types::{
-    Ballot, Boot, Id, PeerInfo, Roster, RosterInfo, Stamp, Summary, TickBounds, Vote, is_excused, kept,
+    Ballot, Boot, Id, PeerInfo, Roster, RosterInfo, Stamp, Summary, Tick, TickBounds, Vote, is_excused, kept,
     majority,
 };
 
@@ -34,6 +34,8 @@ pub struct Trace {
     #[cbor(n(5), default, skip_if = "is_false")] pub is_grave: bool,
     /// From the switch on, for a record.
     #[n(6)] pub bytes: Option<bytes::Testimony>,
+    /// For a record, that of its last change. Nodes before 0.5.1 don't tell.
+    #[n(7)] pub tick: Option<Tick>,
     /// A stamp that it is known to be as new as, present or not. It is sent for a whole stretch.
     #[cbor(skip)] pub as_of: Option<Stamp>,
 }
@@ -42,9 +44,10 @@ impl Trace {
     pub(crate) fn of(id: Id, Cell { stamp, record }: &Cell, date: Option<Stamp>) -> Trace {
         let has_trail = record.as_ref().is_some_and(|record| record.trail.is_some());
         let is_grave = record.as_ref().is_some_and(|record| record.is_grave());
+        let (stamp, tick) = (*stamp, record.as_ref().map(|record| record.changed_at()));
         let digest = record.as_ref().map(|record| Summary::of(id, record).digest);
         let (record, record_high) = (digest.map(|it| it as u64), (digest.unwrap_or(0) >> 64) as u64);
-        Trace { stamp: *stamp, date, record, record_high, has_trail, is_grave, bytes: None, as_of: None }
+        Trace { stamp, date, record, record_high, has_trail, is_grave, bytes: None, tick, as_of: None }
     }
 
     /// What it adds to its bucket's digest.
@@ -152,7 +155,8 @@ impl<'a> Survivors<'a> {
         let newest = self.newest_with_date(&all, intact_only);
         let record = newest.and_then(|(place, _)| all[place].record);
         let is_live = record.is_some() && traces.iter().any(|it| it.record == record && !it.is_grave);
-        Outcome { date: newest.map(|(_, date)| date), record, is_live }
+        let tick = traces.iter().filter(|it| it.record == record).find_map(|it| it.tick);
+        Outcome { date: newest.map(|(_, date)| date), record, tick, is_live }
     }
 
     /// A stamp at which the key had that state. Only a full copy denies a key that it merely lacks.
@@ -267,7 +271,7 @@ impl Motion {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::{Tick, test_peer};
+    use crate::types::test_peer;
 
     #[test]
     fn a_recovery_keeps_trails_if_any_survivor_does_and_starts_with_their_highest_ticks() {
