@@ -30,7 +30,7 @@ Waits are p50 / p99 in ms. *Slow* is the part of gets over 265 ms.
 | --- | --- | --- |
 | p99 of gets | 255, 257, 260, 260, 265.2, 265.5, 274, 278, 298, 299, 300, 301 | 251, 252, 255, 256, 258, 258, 258, 259, 259, 262, 271, 283 |
 | Rings within 265 ms | 4 | **10** |
-| Slow: the mean; the worst ring | 1.37%; 2.36% | 0.84%; 1.41% |
+| Slow: the mean; the worst ring | 1.29%; 2.36% | 0.85%; 1.41% |
 | Median of gets | 137 to 145 | 138 to 146 |
 | Writes | 157 to 161 / 326 to 329 | 158 to 161 / 325 to 328 |
 
@@ -44,6 +44,9 @@ Seeds 5 and 7 had the worst rosters on `wan.json`, and so show the most that the
 | Measured cities, which have no lottery | 329, 328 | 328, 326 |
 
 Writes and the busiest node's bytes changed by no more than between seeds.
+
+One seed of 20,000 simulated nodes had an unlucky roster before, and **still misses**: gets went from 136 / 292 to 136 / 272, and cold ones from 128 / 247 to 128 / 244. Its second key keeps four seats in Europe and South America, which
+gives half of its 1.15% of slow gets. The worst node met 1,051 addresses in 4 s before and 1,027 after, and the busiest sent 435 and 449 KB/s. That is the same command with `--nodes 20000 --records 50000 --ramp 3 --warm-up 6`, and nothing scaled or added.
 
 | six real rings, 22 s each way | before | with the exchange |
 | --- | --- | --- |
@@ -85,17 +88,19 @@ The model's figures, on `wan.json`. The last column is the p99 of all gets that 
 - **A steadier remoteness** took three quarters of a newcomer's figure from the median of its neighbours'. Copies fell from 1.35 to 1.23, which would have paid for the exchange.
   But a test of 60 nodes in two regions then served 14% when the smaller was cut off, where it asks for 20 to 90%. We take it that an early error lived on and gave that region most quorums, and did not trace it.
 
-Two more were tried in the small ring, on top of the exchange, and left out:
+Three more were tried in the small ring, on top of the exchange, and left out:
 
 | option | slow gets | why not |
 | --- | --- | --- |
 | Half again as many direct readers (`DIRECT_PART` at 1) | 1.41, 0.84, 0.93, 1.13% became 1.03, 0.62, 0.84, 0.93 | By calculation, 750 more addresses for a top key's members, who already meet 3,700 where the target is 3,000 |
-| A far reader with no spare member repeats its reads after 10 ms | 0.84% became 0.72 in the mean, and 11 rings of 12 met the target | A second mechanism in every get, for 3 ms. A repeat's answer could also overtake a long record, and have it fetched twice. |
+| Fewer hot keys: from 140 gets a second, for 70 | 0.83, 0.84, 0.83, 1.13% became 0.70, 0.70, 0.87, 1.01. The medians fell from 144 to 146 ms to 139 to 142. | By calculation, such a key's members meet up to 3,800 strangers in 30 s, before their own. |
+| A far reader with no spare member repeats its reads after 10 ms | 0.85% became 0.72 in the mean, and 11 rings of 12 met the target | A second mechanism in every get, for 3 ms. A repeat's answer could also overtake a long record, and have it fetched twice. |
 
 ## What stands in the way
 
-- **A sixth of rings still miss.** The two seeds have a top key whose successor is remote, or too few candidates in America. One exchange among 16 can't mend those.
+- **A sixth of rings still miss.** In those, one of the top five keys keeps a far roster. About 4% of ranges do: we take it that their candidates have too few near nodes, or no far reader.
 - **Losses.** Oceania has just four members within 265 ms, so one lost packet of eight makes a get slow.
-- **The median** of real gets was 151 ms, and this does nothing for it. Cold keys take 134, and a quarter of gets go through a hub, for 50 ms more. Only fewer hot keys or quicker cold ones would help.
+- **The median** of real gets was 151 ms, and this does nothing for it. Cold keys take 134, and a quarter of gets go through a hub, for 50 ms more. Only fewer hot keys helped, and those fill routers' tables.
+- **The worst node's addresses and bytes** are as they were, and miss their targets of 3,000 and 300 KB/s.
 
 `a_far_reader_gets_a_near_quorum_once_every_candidate_knows_that_rule` and `placement_survives_any_region_and_shortens_the_tail_at_a_bounded_cost` guard the gain.
