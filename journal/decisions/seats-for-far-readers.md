@@ -34,6 +34,9 @@ Waits are p50 / p99 in ms. *Slow* is the part of gets over 265 ms.
 | Median of gets | 137 to 145 | 138 to 146 |
 | Writes | 157 to 161 / 326 to 329 | 158 to 161 / 325 to 328 |
 
+Seeds 13 to 28 ran only once the rule was fixed. Before, 3 of them were within 265 ms, with p99s of 254 to 300 and 1.25% slow. With it **13 of 16** were, with 251 to 281 and 0.88%.
+So it is 23 rings of 28, and **the target of nine in ten is missed.**
+
 Seeds 5 and 7 had the worst rosters on `wan.json`, and so show the most that there is to gain elsewhere:
 
 | p99 of gets | before | with the exchange |
@@ -43,7 +46,8 @@ Seeds 5 and 7 had the worst rosters on `wan.json`, and so show the most that the
 | `contended` | 305, 306 | 302, 301 |
 | Measured cities, which have no lottery | 329, 328 | 328, 326 |
 
-Writes and the busiest node's bytes changed by no more than between seeds.
+Writes and the busiest node's bytes changed by no more than between seeds. With us-east cut off from 1,000 such nodes, the rest served 100 and 99.90% before, and 100 and 99.93% after.
+The scaling, twentyfold there, overloaded both alike, so their waits mean nothing.
 
 One seed of 20,000 simulated nodes had an unlucky roster before, and **still misses**: gets went from 136 / 292 to 136 / 272, and cold ones from 128 / 247 to 128 / 244. Its second key keeps four seats in Europe and South America, which
 gives half of its 1.15% of slow gets. The worst node met 1,051 addresses in 4 s before and 1,027 after, and the busiest sent 435 and 449 KB/s. That is the same command with `--nodes 20000 --records 50000 --ramp 3 --warm-up 6`, and nothing scaled or added.
@@ -98,7 +102,7 @@ Three more were tried in the small ring, on top of the exchange, and left out:
 
 ## What stands in the way
 
-- **A sixth of rings still miss.** In those, one of the top five keys keeps a far roster. About 4% of ranges do: we take it that their candidates have too few near nodes, or no far reader.
+- **A sixth of rings still miss.** In the three that we looked at, a top key keeps a roster that is far from Asia or Oceania. About 4% of ranges are far from Oceania: we take it that their candidates have too few near nodes, or no far reader.
 - **Losses.** Oceania has just four members within 265 ms, so one lost packet of eight makes a get slow.
 - **The median** of real gets was 151 ms, and this does nothing for it. Cold keys take 134, and a quarter of gets go through a hub, for 50 ms more. Only fewer hot keys helped, and those fill routers' tables.
 - **The worst node's addresses and bytes** are as they were, and miss their targets of 3,000 and 300 KB/s.
