@@ -15,6 +15,8 @@ from harness import MIB, Node, wait_for
 from lab import Lab
 
 GOOD, BAD = b"price=100;", b"price=900;"
+DATA, HEADERS, RESET, SETTINGS, WINDOW_UPDATE = 0, 1, 3, 4, 8
+END_STREAM, END_HEADERS = 1, 4
 
 
 def alter(pid: int) -> int:
@@ -96,3 +98,39 @@ def test_a_long_value_that_changes_while_its_client_is_slow_is_not_sent_whole(la
     time.sleep(1)
     assert alter(lab.processes[3].pid)
     assert value.replace(GOOD, BAD) not in read_all(connection)
+
+
+def frame(kind: int, flags: int, stream: int, payload: bytes) -> bytes:
+    """Of HTTP/2."""
+    return len(payload).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + payload
+
+
+def read_stream(connection: socket.socket) -> bytes:
+    """Opens the windows of HTTP/2, and gives the first stream's data until it ends or is reset."""
+    connection.sendall(b"".join(frame(WINDOW_UPDATE, 0, stream, (2 * MIB).to_bytes(4)) for stream in (0, 1)))
+    data = b""
+    with connection, connection.makefile("rb") as frames:
+        while (head := frames.read(9))[3] != RESET:
+            payload = frames.read(int.from_bytes(head[:3]))
+            data += payload if head[3] == DATA else b""
+            if head[3] == DATA and head[4] & END_STREAM:
+                break
+    return data
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_long_value_that_changes_is_not_sent_whole_over_http(lab: Lab, version: int) -> None:
+    node, gateway = lab.form(3)[0], add_gateway(lab)
+    value = (GOOD + b".").rjust(MIB, b".")
+    assert node.http("PUT", "/v1/keys/k", value).status == 201
+    connection = socket.create_connection(("127.0.0.1", gateway.http_port), 60)
+    if version == 1:
+        get = b"GET /v1/keys/k HTTP/1.1\r\nHost: 127.0.0.1\r\n"
+        connection.sendall(20 * (get + b"\r\n") + get + b"Connection: close\r\n\r\n")
+    else:
+        get = frame(HEADERS, END_STREAM | END_HEADERS, 1, b"\x82\x86\x04\x0a/v1/keys/k\x01\x09127.0.0.1")
+        connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0, b"") + get)
+    wait_for(lambda: b"...." in connection.recv(MIB, socket.MSG_PEEK), "the start of the value")
+    time.sleep(1)
+    assert alter(lab.processes[3].pid)
+    assert value.replace(GOOD, BAD) not in (read_all if version == 1 else read_stream)(connection)

@@ -6,7 +6,7 @@
 
 **Fix.** Both ports take every answer through one function, just before they make a reply of it, and that now checks each record's sum. A read is refused, and can be sent again. A swap has been applied, so its outcome is unknown.
 
-No check is the last. Short Redis replies that a slow client has yet to read wait unchecked in the port's buffer, as does an HTTP body once it is made, and all in the kernel's. Only a client could cover that, and the sum is not in the API.
+No check is the last. A reply of under 64 KiB that a slow client has yet to read waits unchecked in the port's buffer, and any in those of TLS and the kernel. Only a client could cover that, and the sum is not in the API.
 
 **Cost.** One more SHA-256 of each value that is read. That took 0.22 µs for 100 bytes and 0.6 ms for 1 MiB, in each of three runs of the optimized dev build, on a busy machine with SHA instructions. Boards without them were not measured.
 
@@ -18,5 +18,8 @@ At first that was once for each command. The fault scenario `slow-clients` then 
 
 A reply now keeps an XXH3 of its values from that moment, and is checked against it as it is encoded. That covers a set's members too, which have no sum of their own, and takes 8 bytes where keeping the record would take over 100.
 A value of 64 KiB or more waits in the Redis port's buffer by reference, so it is checked again before its last byte goes. Its connection is closed if it has changed. That makes up to three quick hashes of each value that is read.
+
+**A second test showed the same of slow HTTP clients,** whose bodies the library holds by reference. One of 64 KiB or more now goes in two parts, over either version. Its last byte waits until the library has dropped the rest, and the print still matches. Otherwise the connection is closed, or the stream reset. That costs such a reply one more write, and two quick hashes.
+A buffer that merely held its last byte back was the first idea. But the library writes several buffers at once, and might have sent the next reply ahead of that byte.
 
 **Tests.** `tests/test_bad_memory.py`, `a_record_that_has_changed_since_it_was_checked_reaches_no_reply`, `gets_that_share_an_answer_each_keep_its_sum` and `a_stint_hashes_a_shared_record_once…`.

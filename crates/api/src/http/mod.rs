@@ -17,6 +17,7 @@ mod keys;
 mod listing;
 mod openapi;
 mod packing;
+mod parting;
 mod paths;
 mod receipts;
 mod refusal;
@@ -164,7 +165,8 @@ impl Port {
             let request = request.map(Inbound::One);
             let had_fragment = fragments.is_in_next(request.method(), request.body().len());
             head_room.release();
-            guard::handle(self, caller, client.pool.lease(), request, had_fragment).map(Ok::<_, Infallible>)
+            guard::handle(self, caller, client.pool.lease(), request, had_fragment)
+                .map(|response| Ok::<_, Infallible>(parting::in_parts(response)))
         });
         {
             let (reader, writer) = tokio::io::split(&mut client.stream);

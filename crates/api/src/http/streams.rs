@@ -27,7 +27,7 @@ use super::inbound::Inbound;
 use super::refusal::Refusal;
 use super::unsent::{Backlog, Ledger, Unsent};
 use super::wire::Wire;
-use super::{HEADER_BYTES_MAX, HEADER_WAIT, Port, site};
+use super::{HEADER_BYTES_MAX, HEADER_WAIT, Port, parting, site};
 use crate::listener::{Client, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
 use crate::permit::Right;
@@ -236,6 +236,16 @@ impl Stream {
         if let Ok(mut stream) = self.reply.send_response(Response::from_parts(head, ()), body.is_empty())
             && !body.is_empty()
         {
+            if body.len() >= parting::LEN_MIN {
+                let (most, last) = parting::part(body);
+                let room = self.room.split(self.room.num_permits()).expect("it has as many");
+                let _ = stream.send_data(Unsent::new(most, room, uncovered, self.ledger.clone()), false);
+                let Ok(last) = Box::pin(last).await else {
+                    stream.send_reset(Reason::INTERNAL_ERROR);
+                    return closes;
+                };
+                (body, uncovered) = (last, 0);
+            }
             let _ = stream.send_data(Unsent::new(body, self.room, uncovered, self.ledger), true);
         }
         closes
