@@ -446,6 +446,8 @@ def test_no_replaced_value_reaches_an_archive_after_its_erasure(key: str, tmp_pa
     (tmp_path / "write").write_text("".join(f"{token} name={name}\n" for name, token in TOKENS.items()))
     with dev_ring(tmp_path, 1, 1, f"--token-file={tmp_path / 'write'}") as ring:
         (node,) = ring.nodes
+        # In a new ring, an erasure outlasts the replaced values.
+        assert as_admin(node.url, "erase", "another").returncode == 0
         archived(node, key, tmp_path / "a")
         assert node.http("PUT", f"/v1/keys/{key}", b"SECRET", signed("editor")).status < 300
         assert as_admin(node.url, "erase", key).returncode == 0

@@ -12,3 +12,5 @@ Asking without deleting would be quicker. But an answer would grow old while the
 **Test.** `a_leave_waits_while_a_far_range_of_which_it_has_a_spare_copy_has_no_quorum`.
 
 **Cost.** A leaver deletes its records before it goes, at up to 25,000 a second, and asks each range that it has rows of. Any such range with no quorum holds it back, and its log names that.
+It asks at most eight ranges a second. In one simulated ring that had just grown from 3 nodes to 303, two founders' leaves took 43 and 41 s, where they had taken 6. Two later nodes' took 6 s either way.
+A node that has cached over 1,000 ranges thus outlasts the two minutes for which `leave` follows one that is held up. The command then exits 2, and the node goes on.

@@ -7,8 +7,8 @@
 | what | where it stands |
 | --- | --- |
 | Old members serve behind a cut | A lease was modelled. It ends the wrong answer and breaks promise 9, [as any rule must](../decisions/no-lease-keeps-promise-9.md) that still lets a range be recovered. |
-| `erase` exits 0 after a broken-off leave, or after 64 neighbours have gone | No fix was tried. |
-| `recover` through a cut-off third; a gateway that goes unnamed behind a cut | No fix was tried. |
+| `erase` forgets a node whose neighbours all lose their disks at once | It needs [a roll of all nodes](../decisions/erase-forgets-only-on-proof.md#what-stays). None was tried. |
+| `recover` on a side with nearly half of the nodes, or with many newcomers | [A model](../decisions/only-the-larger-side-recovers.md) let up to 16% of such cuts pass. Each node would have to count the same ring. |
 | A write that is made up on a stopped disk | [Two designs were modelled](../decisions/sums-that-fellows-can-check.md). Either would tell a made-up put, and neither a delete. None is built. |
 | A changed program names a roster for any span; a called-off order is replayed | [The list](../decisions/what-one-node-can-change.md) has these, and the other entries that have no guard. Messages to entry nodes, the clock and the overlay are not yet classed. |
 
@@ -18,11 +18,12 @@ The promises gained two lines that a second reader called new limits: a cache st
 
 - The orderer's keyed sum on its own writes, the check of a record's sum at the ports, and the leave that waits for a silent member
 - Long gets on slow lines, and the refusal `slow_line`
-- The checksums of an archive's lines, and the one check of an answer that several gets share
-- The mends for what the independent tests found (the changed exhaustive test in `rules/recovery/caches.rs` has had no second reader either): erasure orders, unchecked mandates, nodes that are off a roll, caches in a second recovery, and spans before the switch
+- The checksums of an archive's lines, and the last byte of a long HTTP reply
+- A leaver's last word and its wait for spare copies, `erase`'s second walk, the refusal of a smaller side, and the ticks that order undated caches
+- The mends for what the independent tests found: erasure orders, unchecked mandates, nodes that are off a roll, caches in a second recovery, and spans before the switch
 - The time that is pushed only to gateways, and far ranges that move in turn
 
-Several new tests were never seen to fail without their fixes, among them the transport's two of nodes that are off a roll, the later ones of erasing and of the commands, the story of a rolling restart, and the node's `a_get_that_arrives_during_a_pause…`, `an_overtaken_get…` and `many_connections_take_turns…`.
+Several new tests were never seen to fail without their fixes, among them the transport's two of nodes that are off a roll, the story of a rolling restart, and the node's `a_get_that_arrives_during_a_pause…`, `an_overtaken_get…` and `many_connections_take_turns…`. [Those of erasing and of the commands](tests-of-erasing-without-their-fixes.md) now have been.
 
 ## Not run
 

@@ -258,6 +258,21 @@ fn a_leaver_whose_last_word_is_lost_is_called_away() -> Checked {
 }
 
 #[test]
+fn a_newcomer_hears_who_is_away_from_a_node_that_then_dies() -> Checked {
+    let mut ring = ring_of(4)?;
+    ring.world.crash(3);
+    ring.run_for(4000 * SECOND)?;
+    for m in 0..3 {
+        ring.join();
+        ring.run_for(30 * SECOND)?;
+        ring.world.crash(m);
+        ring.run_for(30 * SECOND)?;
+    }
+    assert_eq!(named_as_away(&mut ring), [0, 1, 2, 3]);
+    Ok(())
+}
+
+#[test]
 fn a_last_word_alone_hands_a_register_on() -> Checked {
     let mut ring = ring_of(4)?;
     ring.world.crash(3);
