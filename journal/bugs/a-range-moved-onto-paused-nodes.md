@@ -27,3 +27,11 @@ A roster that carries its drawer's time would have cost 35 bytes in every route,
 **Cost.** One optional field in the questions of a node that is in doubt, for 15 s after a move. While clocks agree, nothing else. Beside a clock that is over 0.5 s ahead, a move can void the writes that its members have in hand.
 
 **Tests.** `a_range_that_moves_onto_paused_nodes_begins_no_write_late`, and the model.
+
+## Fresh seeds, for this fix and that of slow clocks
+
+Of the seeds 81000000 to 81001999, two failed, and neither with a wrong answer. 81001668 has a healed ring refuse a write as overdue, and runs just the same without either fix.
+In 81001067 a busy orderer puts a listing off for its whole deadline, with no clock in doubt. It is another story without this fix, and passes. Neither was traced further.
+
+With only wrong clocks, freezes, joins and leaves, all of 400 seeds passed in each form. Of 365,000 requests, 3,837 failed during the faults with both fixes, 3,579 without this one, and 3,899 without the other.
+That is one run of each, so this fix may cost 7% more refusals where clocks are wrong all the time.
