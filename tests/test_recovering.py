@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 from harness import RINGKEEP, Node, wait_for
+from known_issue import known_issue, the_bug
 from lab import Lab, cut
 
 
@@ -46,6 +47,20 @@ def test_a_cut_off_node_is_refused_a_recovery_beside_newcomers(lab: Lab) -> None
     lab.add()
     wait_for(lambda: node.http("GET", "/v1/check").json.get("nodes") == 3, "the newcomers")
     assert_is_refused(lab, node)
+
+
+@known_issue
+def test_newcomers_make_no_side_the_larger(lab: Lab) -> None:
+    node = lab.form(5)[0]
+    ids = [int(it.http("GET", "/v1/status").json["id"], 16) for it in lab.nodes]
+    # The founder and its successor keep a quorum of two ranges.
+    for index in sorted(range(5), key=lambda index: (ids[index] - ids[0]) % 2**128)[2:]:
+        lab.processes[index].kill()
+    lab.add()
+    lab.add()
+    wait_for(lambda: node.http("GET", "/v1/check").json.get("nodes") == 4, "the newcomers")
+    with the_bug():
+        assert_is_refused(lab, node)
 
 
 def test_an_old_nodes_walk_is_refused_a_recovery(lab: Lab) -> None:

@@ -223,6 +223,21 @@ fn known_issue_an_old_leaver_is_away_for_good() {
 }
 
 #[test]
+#[should_panic(expected = "is forgotten")]
+fn known_issue_emptied_neighbours_forget_an_absent_holder() {
+    let mut ring = ring_of(4).unwrap();
+    ring.allow_loss();
+    (0..4).for_each(|m| ring.world.crash(m));
+    for m in 0..3 {
+        ring.world.replace_disk(m, Default::default());
+        ring.world.start(m);
+    }
+    (0..3).for_each(|m| ring.introduce(m));
+    ring.run_for(30 * SECOND).unwrap();
+    assert_eq!(named_as_away(&mut ring), [3], "a node that is off is forgotten");
+}
+
+#[test]
 fn a_leaver_that_loses_power_at_any_moment_is_called_away_or_never_runs_again() -> Checked {
     let mut endings = BTreeSet::new();
     for delay in (0..).map(|step| step * 150 * MS) {
