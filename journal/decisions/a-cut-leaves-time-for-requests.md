@@ -60,9 +60,27 @@ Four more changes save processor time or wake-ups, which those hosts don't count
 
 **Not built: a cut as one piece of news,** such as a region's name or a bitmap over the table. Nodes don't agree on regions, and a bitmap needs equal tables just when they all differ. Each node must drop each entry in any case.
 
+## On seeds that were not tuned to
+
+The same ring, with the load on through a return. Each cell is before, and then with all that was kept. These runs' histories were not checked; those of the tests and of the twelve below were.
+
+| seed | failed or over 1 s in the first 10 s | p99 of gets from then on | the cut lasted | failed or over 1 s in the 25 s after it healed |
+| --- | --- | --- | --- | --- |
+| 1 | 4.1; 3.1% | 315; 317 | 25 s | 0.74; 0.77% |
+| 2 | 2.4; 2.4% | 313; 315 | 25 s | 0.88; 0.92% |
+| 3 | 2.8; 2.1% | 314; 316 | 25 s, and 45 | 0.50; 0.68%. 0.77; 0.75% |
+| 4 | 4.0; 3.5% | 265; 297 | 25 s, and 45 | 0.19; 0.43%. 0.40; 0.62% |
+| 5 | 1.9; 1.5% | 312; 316 | 45 s | 1.27; 1.18% |
+
+**So the gain is about a sixth, from 3.1% to 2.5%, and the target of 2% is missed.** Seed 0 had the weakest host, and only there did the second peak set the p99. A return is no better, and in seed 4 worse, which I did not trace.
+
+With 100 nodes to a core and an eighth of the hosts cut off for 8 s, twelve seeds each had 73 to 131 new rosters, against 163 to 399. All copies were in place 26 to 37 s after the load ended, against 29 to 40.
+The simulator's processor time for those runs fell from 78 to 99 s to 70 to 91, on a quiet machine of 32 cores. That is all of the changes together.
+
 ## What it costs
 
 - After an outage in a large ring, a range with five or six live members has its dead replaced 6 s later on average, and 12 s at most. Its copy was gentle already. One more death ends the wait, if it leaves none to spare.
+- The death of a single node was not measured again. Outside an outage its seat is filled after 6 s, as before.
 - Gets guess wrong for longer: from 10 to 20 s into the cut their median is about 160 ms, against 140.
 
 **Tests.** `a_regions_cut_leaves_its_first_seconds_to_requests`, and `many_deaths_are_told_in_few_packets_and_stir_only_their_neighbours`.

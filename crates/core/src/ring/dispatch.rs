@@ -55,7 +55,7 @@ impl Parts {
             return self.identity.handle_own_key(env.cx, from, message);
         }
         if !matches!(message, M::Correct { .. } | M::Tell(_)) {
-            env.detector.correct(env.cx, env.view, from);
+            env.detector.correct(env.cx, env.view, from, matches!(message, M::Pong(..)));
         }
         match message {
             M::Ping(_)

@@ -54,7 +54,7 @@ impl Detector {
     }
 
     /// Tells a sender if it is held dead, or is known here by another run's record.
-    pub fn correct(&mut self, cx: &mut Context, view: &mut View, from: &Sender) {
+    pub fn correct(&mut self, cx: &mut Context, view: &mut View, from: &Sender, is_pong: bool) {
         let known = view.record(from.id());
         let record = known.filter(|known| known.boot != from.boot).cloned();
         let is_same_run = known.is_some() && record.is_none();
@@ -72,7 +72,10 @@ impl Detector {
             is_due = self.may_ping(from.id(), death.pings_ignored, cx.now);
             if is_due {
                 death.pings_ignored = death.pings_ignored.saturating_add(1);
-                view.chord.echoes.ping(cx, &from.contact);
+                // A swamped node's answers come after its next death, and each would call forth the next for ever.
+                if !(is_pong && view.is_ring_large(cx)) {
+                    view.chord.echoes.ping(cx, &from.contact);
+                }
             }
         }
         if record.is_some() || (held_dead.is_some() && (is_due || view.chord.is_next_to(from.id()))) {
@@ -100,7 +103,7 @@ impl Detector {
         // A node that has departed can be back in a later run.
         if let Some(death) = view.members.deaths.get_mut(&from.id()) {
             death.evidence = Evidence::Witnessed;
-            self.correct(cx, view, from);
+            self.correct(cx, view, from, false);
         }
         view.absorb(cx, peer).filter(|_| role == Role::Member)
     }

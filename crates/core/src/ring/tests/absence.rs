@@ -1,8 +1,9 @@
 //! Stories of large rings from which many nodes go at once, most of them to come back.
 
 use super::net::{Net, flat};
-use crate::types::{Boot, Id, Peer, Sender, codec, ms, secs};
-use crate::wire::ring::{News, OverlayMessage, Spread};
+use crate::types::{Boot, Id, Peer, Sender, Time, codec, ms, secs};
+use crate::wire::Message;
+use crate::wire::ring::{News, OverlayMessage, Role, Spread};
 
 const UNCAPPED: usize = 100_000;
 const NODES: usize = 2000;
@@ -257,4 +258,26 @@ fn many_deaths_are_told_in_few_packets_and_stir_only_their_neighbours() {
     // In messages of one datagram they take 15.
     assert!(mean(|it| it.spreads_heard) <= 12, "{}", mean(|it| it.spreads_heard));
     assert!(mean(|it| it.losses) < 60, "{}", mean(|it| it.losses));
+}
+
+#[test]
+fn the_late_answer_of_a_node_that_is_held_dead_calls_forth_few_questions() {
+    let mut net = large_ring(17);
+    let swamped = net.peer(0);
+    net.nodes[0].is_up = false;
+    net.run(secs(10));
+    let from = Sender::new(swamped.contact, swamped.boot);
+    net.with(1, |ring, cx| {
+        cx.links.note_heard_directly(&from, cx.now);
+        let echo = ring.chord.echoes.at(Time(1));
+        ring.handle_message(cx, &from, OverlayMessage::Pong(echo, swamped.clone(), Role::Member));
+        let sent = &cx.outbox[&(swamped.contact, false)];
+        assert!(matches!(sent[..], [Message::Overlay(OverlayMessage::Correct { .. })]), "{sent:?}");
+    });
+    let asked = [1500, 1000].map(|wait| {
+        net.run(ms(wait));
+        net.with(1, |_, _| {});
+        net.nodes[1].overlay.unlisted_in_reach(&net.nodes[1].cx)
+    });
+    assert_eq!(asked, [vec![swamped.contact], vec![]]);
 }
