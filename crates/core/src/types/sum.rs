@@ -1,5 +1,7 @@
 //! Cryptographic hashes of a record, by which its bytes are told from any others.
 
+use std::hash::{Hash, Hasher};
+
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
 use sha2::{Digest, Sha256};
@@ -10,6 +12,27 @@ use crate::types::{Boot, Id, Page, Record, Version, codec, kept, print_of};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Sum(ByteArray<16>);
+
+/// A print of a record and its sum, from when they were seen to match. While it fits, they need not be hashed again.
+#[derive(Clone, Copy, Debug, Default, Eq)]
+pub struct Vetted(u64);
+
+impl Vetted {
+    fn of(bytes_print: u64, sum: Sum) -> Vetted {
+        Vetted(xxhash_rust::xxh3::xxh3_64_with_seed(&*sum.0, bytes_print))
+    }
+}
+
+/// It is no part of the record.
+impl PartialEq for Vetted {
+    fn eq(&self, _: &Vetted) -> bool {
+        true
+    }
+}
+
+impl Hash for Vetted {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
+}
 
 fn half_of(hasher: Sha256) -> u128 {
     Id::from_prefix(&hasher.finalize().into()).0
@@ -50,13 +73,37 @@ impl Record {
         self.sum.unwrap_or_else(|| self.hash_bytes())
     }
 
+    fn print_bytes(&self) -> u64 {
+        print_of((self.version, self.kind, &self.key, &self.value), 0)
+    }
+
+    /// The print comes first, so that it is never of bytes that changed once they were hashed.
+    fn print_and_hash(&self) -> (Vetted, Sum) {
+        let (print, sum) = (self.print_bytes(), self.hash_bytes());
+        (Vetted::of(print, sum), sum)
+    }
+
     pub fn with_sum(self) -> Record {
-        Record { sum: Some(self.sum()), ..self }
+        if self.sum.is_some() {
+            return self;
+        }
+        let (vetted, sum) = self.print_and_hash();
+        Record { sum: Some(sum), vetted, ..self }
+    }
+
+    /// As [`Record::is_sound`], which is quick afterwards.
+    pub(super) fn vet(&mut self) -> bool {
+        let Some(carried) = self.sum else { return true };
+        let (vetted, sum) = self.print_and_hash();
+        self.vetted = vetted;
+        sum == carried
     }
 
     /// Whether its bytes are still those of the sum that it carries.
     pub fn is_sound(&self) -> bool {
-        self.sum.is_none_or(|sum| sum == self.hash_bytes())
+        self.sum.is_none_or(|sum| {
+            Vetted::of(self.print_bytes(), sum).0 == self.vetted.0 || sum == self.hash_bytes()
+        })
     }
 
     /// A quick hash for one run's memory. It leaves the sum out, which a record may gain there.
@@ -65,7 +112,7 @@ impl Record {
     }
 
     /// The same, of it and something more.
-    pub(crate) fn print_with(&self, more: impl std::hash::Hash, seed: u64) -> u64 {
+    pub(crate) fn print_with(&self, more: impl Hash, seed: u64) -> u64 {
         print_of((more, self.version, self.kind, &self.trail, &self.key, &self.value), seed)
     }
 
@@ -169,6 +216,19 @@ mod tests {
     }
 
     #[test]
+    fn a_record_is_hashed_when_it_is_summed_or_decoded_and_only_printed_after_that() {
+        let (summed, other_sum) = (record().with_sum(), Sum::of_all(["other"]));
+        for sound in [codec::decode(&codec::encode(&summed)).unwrap(), summed] {
+            assert_eq!(sound.vetted.0, Vetted::of(sound.print_bytes(), sound.sum()).0);
+            assert!(Record { vetted: Vetted::default(), ..sound.clone() }.is_sound());
+            let wrong = Record { sum: Some(other_sum), ..sound };
+            assert!(!wrong.is_sound());
+            // Only a record that is not hashed again could pass by a false print.
+            assert!(Record { vetted: Vetted::of(wrong.print_bytes(), other_sum), ..wrong }.is_sound());
+        }
+    }
+
+    #[test]
     fn a_record_that_has_left_its_sum_does_not_decode() {
         let changes: [fn(&mut Record); 5] = [
             |it| it.value = "Value".into(),
@@ -182,6 +242,7 @@ mod tests {
         for change in changes {
             let mut altered = sound.clone();
             change(&mut altered);
+            assert!(!altered.is_sound() && !altered.vet() && !altered.is_sound());
             assert_eq!(codec::decode::<Record>(&codec::encode(&altered)), None);
             assert!(sound.is_at_odds_with(&Record { sum: None, ..altered }));
         }
