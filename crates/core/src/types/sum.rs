@@ -8,6 +8,9 @@ use sha2::{Digest, Sha256};
 
 use crate::types::{Boot, Id, Page, Record, Version, codec, kept, print_of};
 
+/// A shorter value is hashed again in little more time than two prints take.
+const VETTED_LEN_MIN: usize = 1 << 10;
+
 /// The first half of the SHA-256 of what a reader sees: a record's version, kind, key and value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(transparent)]
@@ -73,14 +76,15 @@ impl Record {
         self.sum.unwrap_or_else(|| self.hash_bytes())
     }
 
-    fn print_bytes(&self) -> u64 {
-        print_of((self.version, self.kind, &self.key, &self.value), 0)
+    fn print_bytes(&self) -> Option<u64> {
+        (self.value.len() >= VETTED_LEN_MIN)
+            .then(|| print_of((self.version, self.kind, &self.key, &self.value), 0))
     }
 
     /// The print comes first, so that it is never of bytes that changed once they were hashed.
     fn print_and_hash(&self) -> (Vetted, Sum) {
         let (print, sum) = (self.print_bytes(), self.hash_bytes());
-        (Vetted::of(print, sum), sum)
+        (print.map_or_else(Vetted::default, |print| Vetted::of(print, sum)), sum)
     }
 
     pub fn with_sum(self) -> Record {
@@ -101,9 +105,9 @@ impl Record {
 
     /// Whether its bytes are still those of the sum that it carries.
     pub fn is_sound(&self) -> bool {
-        self.sum.is_none_or(|sum| {
-            Vetted::of(self.print_bytes(), sum).0 == self.vetted.0 || sum == self.hash_bytes()
-        })
+        let is_vetted =
+            |sum| self.print_bytes().is_some_and(|print| Vetted::of(print, sum).0 == self.vetted.0);
+        self.sum.is_none_or(|sum| is_vetted(sum) || sum == self.hash_bytes())
     }
 
     /// A quick hash for one run's memory. It leaves the sum out, which a record may gain there.
@@ -209,6 +213,10 @@ mod tests {
         Record { trail: Some(Shared::new(trail)), ..record }
     }
 
+    fn long_record() -> Record {
+        Record { value: "v".repeat(2 * VETTED_LEN_MIN).into(), ..record() }
+    }
+
     #[test]
     fn both_hashes_are_part_of_the_format() {
         assert_eq!(hex::encode(*record().sum().0), "4e7def4b58b28c4fb743342d8cfe83ad");
@@ -216,30 +224,32 @@ mod tests {
     }
 
     #[test]
-    fn a_record_is_hashed_when_it_is_summed_or_decoded_and_only_printed_after_that() {
-        let (summed, other_sum) = (record().with_sum(), Sum::of_all(["other"]));
+    fn a_long_record_is_hashed_when_it_is_summed_or_decoded_and_only_printed_after_that() {
+        let (summed, other_sum) = (long_record().with_sum(), Sum::of_all(["other"]));
         for sound in [codec::decode(&codec::encode(&summed)).unwrap(), summed] {
-            assert_eq!(sound.vetted.0, Vetted::of(sound.print_bytes(), sound.sum()).0);
+            assert_eq!(sound.vetted.0, Vetted::of(sound.print_bytes().unwrap(), sound.sum()).0);
             assert!(Record { vetted: Vetted::default(), ..sound.clone() }.is_sound());
             let wrong = Record { sum: Some(other_sum), ..sound };
             assert!(!wrong.is_sound());
             // Only a record that is not hashed again could pass by a false print.
-            assert!(Record { vetted: Vetted::of(wrong.print_bytes(), other_sum), ..wrong }.is_sound());
+            assert!(
+                Record { vetted: Vetted::of(wrong.print_bytes().unwrap(), other_sum), ..wrong }.is_sound()
+            );
         }
     }
 
     #[test]
     fn a_record_that_has_left_its_sum_does_not_decode() {
         let changes: [fn(&mut Record); 5] = [
-            |it| it.value = "Value".into(),
+            |it| it.value = [b"V", &it.value[1..]].concat().into(),
             |it| it.key = "Key".into(),
-            |it| (it.key, it.value) = ("keyv".into(), "alue".into()),
+            |it| (it.key, it.value) = ("keyv".into(), it.value.slice(1..)),
             |it| it.version.serial += 1,
             |it| it.kind = RecordKind::Set,
         ];
-        let sound = record().with_sum();
-        assert_eq!(codec::decode(&codec::encode(&sound)), Some(sound.clone()));
-        for change in changes {
+        for (change, sound) in changes.into_iter().flat_map(|it| [(it, record()), (it, long_record())]) {
+            let sound = sound.with_sum();
+            assert_eq!(codec::decode(&codec::encode(&sound)), Some(sound.clone()));
             let mut altered = sound.clone();
             change(&mut altered);
             assert!(!altered.is_sound() && !altered.vet() && !altered.is_sound());
