@@ -47,6 +47,15 @@ def test_every_interface_says_that_a_line_is_too_slow(lab: Lab) -> None:
     assert record.value == VALUE
 
 
+def test_a_lone_nodes_line_is_named_too(lab: Lab) -> None:
+    node = lab.form(1)[0]
+    Client(node.url).put("long", VALUE)
+    gateway = lab.add("--gateway", "--deadline=3s")
+    wait_for(gateway.is_ready, "the gateway", 30)
+    choke(lab, [node], 600)
+    assert gateway.http("GET", "/v1/keys/long").problem == (503, "slow_line")
+
+
 def received(node: Node) -> int:
     series = b"\nringkeep_peer_received_bytes_total "
     return int(node.http("GET", "/metrics").body.split(series)[1].split()[0])

@@ -50,6 +50,11 @@ pub(super) fn is_moving(env: &Env, inflow: &Inflow) -> bool {
     inflow.silence < STALL + env.cx.links.timeout(inflow.from)
 }
 
+/// Whether it has had time to take its share of the line, and is doing so.
+pub(super) fn is_steady(inflow: &Inflow) -> bool {
+    inflow.silence < STALL && STALL <= inflow.age
+}
+
 /// What a request can expect of a record that is arriving.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Outlook {
@@ -57,8 +62,8 @@ pub(super) struct Outlook {
     pub time_left: Option<Duration>,
     /// What one copy would take with the line to itself.
     pub time_alone: Duration,
-    /// Until two have been sending, the slow line may be the source's own.
-    has_two_sources: bool,
+    /// Whether a further source could bring no more speed. Until that is shown, the slow line may be a source's own.
+    pub is_fastest: bool,
 }
 
 impl Outlook {
@@ -68,12 +73,9 @@ impl Outlook {
         own: impl Iterator<Item = &'a Inflow>,
         others: impl Iterator<Item = &'a Inflow>,
     ) -> Option<Outlook> {
-        let moving = Vec::from_iter(others.filter(|it| is_moving(env, it)));
-        let measured = moving.iter().copied().filter(|it| it.age >= MEASURED_AFTER);
+        let measured = others.filter(|it| it.age >= MEASURED_AFTER && is_moving(env, it));
         let time_alone = measured.map(Inflow::time_alone).min()? + env.cx.links.usual_round_trip();
-        let mut steady = moving.iter().filter(|it| it.silence < STALL && STALL <= it.age).map(|it| it.from);
-        let has_two_sources = steady.next().is_some_and(|one| steady.any(|other| other != one));
-        Some(Outlook { time_left: own.map(Inflow::time_left).min(), time_alone, has_two_sources })
+        Some(Outlook { time_left: own.map(Inflow::time_left).min(), time_alone, is_fastest: false })
     }
 
     /// Whether its copies may be late. Another would share this node's line with them, so it is not asked for sooner.
@@ -84,7 +86,7 @@ impl Outlook {
     /// Whether to refuse a client now, as it would fare no better with all its `allowed` time and an idle line.
     pub fn is_too_slow(&self, env: &Env, allowed: Duration, deadline: RealTime) -> bool {
         let now = env.cx.pace.real_now();
-        self.has_two_sources
+        self.is_fastest
             && self.time_alone.mul_f64(PAUSES) > allowed
             && now + REFUSAL_LEAD >= deadline
             && self.time_left.is_none_or(|left| now + left > deadline)

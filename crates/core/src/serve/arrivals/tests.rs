@@ -116,6 +116,19 @@ fn one_slow_source_fails_no_get_however_nearly_it_is_in_time() {
 }
 
 #[test]
+fn a_second_source_that_is_slower_still_is_no_sign_of_a_full_line() {
+    for second in [5, 20, 40] {
+        let uplink = &|nth, _| [80, second, 2000].get(nth).copied().unwrap_or(0);
+        assert_eq!(Scene { downlink: 2000, uplink, ..PLAIN }.play(), (Ok(()), 2, 3), "{second} kB/s");
+    }
+}
+
+#[test]
+fn slow_lines_are_named_once_enough_holders_have_sent() {
+    assert_eq!(Scene { uplink: &|_, _| 10, ..PLAIN }.play(), (Err(Failure::SlowLine), 9, 4));
+}
+
+#[test]
 fn a_line_is_not_blamed_while_only_one_source_has_sent() {
     let uplink = &|nth, _| if nth == 0 { 80 } else { 0 };
     assert_eq!(Scene { downlink: 2000, uplink, ..PLAIN }.play().0, Err(Failure::Unavailable));

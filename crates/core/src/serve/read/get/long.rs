@@ -1,6 +1,6 @@
 //! A get's wait for a long record. While a copy is arriving it asks for no other, unless that one will be too late.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use super::{Get, State};
 use crate::context::inflow::Inflow;
@@ -11,14 +11,19 @@ use crate::serve::search::Candidate;
 use crate::types::{Id, Time};
 use crate::wire::Content;
 
+/// Once so many holders are sending, a get asks no more of them.
+const SENDERS_MAX: usize = 4;
+/// A copy that falls below this share of its rate beside a new one has a full line.
+const RATE_KEPT: f64 = 0.7;
+
 pub(super) struct Watch {
     pub look_at: Time,
-    /// What one copy would have taken, before the last source was added.
-    time_alone: Duration,
+    /// When the last source was added, and the fastest copy as it was then.
+    trial: Option<Box<(Time, Inflow)>>,
 }
 
 impl Watch {
-    pub const IDLE: Watch = Watch { look_at: Time::NEVER, time_alone: Duration::MAX };
+    pub const IDLE: Watch = Watch { look_at: Time::NEVER, trial: None };
 }
 
 impl Get {
@@ -66,20 +71,34 @@ impl Get {
             let stalled = self.search.nodes.iter_mut().filter(|it| stalled.contains(&it.id()));
             stalled.for_each(|it| it.asked_for_long_at = None);
         }
-        let holders = self.evidence.holders(content).map(|it| it.id());
-        let others = holders.flat_map(|holder| arrivals::from(env, holder, len));
-        Outlook::of(env, self.moving_copies(env), self.moving_copies(env).chain(others))
+        let holders = || self.evidence.holders(content).map(|it| it.id());
+        let all =
+            || self.moving_copies(env).chain(holders().flat_map(|holder| arrivals::from(env, holder, len)));
+        let outlook = Outlook::of(env, self.moving_copies(env), all())?;
+        let senders = BTreeSet::from_iter(all().filter(|it| arrivals::is_steady(it)).map(|it| it.from));
+        let has_enough = senders.len() >= SENDERS_MAX || holders().all(|it| senders.contains(&it));
+        Some(Outlook { is_fastest: has_enough || self.has_full_line(env) == Some(true), ..outlook })
     }
 
-    /// The slow line may be the source's own. If a second source has brought no more speed, it is this node's.
+    /// Whether the last source that was added has taken its speed from another. `None` until it has been sending.
+    fn has_full_line(&self, env: &Env) -> Option<bool> {
+        let (at, before) = self.watch.trial.as_deref()?;
+        let since = env.cx.pace.stretch(env.cx.now - *at);
+        self.moving_copies(env).find(|it| it.age <= since && arrivals::is_steady(it))?;
+        let same = self.moving_copies(env).find(|it| it.from == before.from && it.age > since);
+        let kept_len = RATE_KEPT * before.best_rate as f64 * since.as_secs_f64();
+        Some(same.is_some_and(|it| (it.arrived_len.saturating_sub(before.arrived_len) as f64) < kept_len))
+    }
+
+    /// The slow lines may be the sources' own.
     pub fn try_another_source(&mut self, env: &mut Env, outlook: Outlook) {
         let sending = Vec::from_iter(self.moving_copies(env).map(|it| it.from));
-        let is_measured = self.moving_copies(env).all(|it| it.age >= MEASURED_AFTER)
-            && env.cx.pace.stretch(env.cx.now - self.asked_at) >= MEASURED_AFTER;
-        if is_measured && (sending.len() < 2 || outlook.time_alone * 4 / 3 < self.watch.time_alone) {
-            let rate = self.moving_copies(env).map(|it| it.best_rate).sum::<u64>().max(1);
-            let at_best = Duration::from_secs_f64(f64::from(self.evidence.len_max()) / rate as f64);
-            self.watch.time_alone = outlook.time_alone.min(at_best);
+        let is_measured = self.has_full_line(env).is_some()
+            || self.moving_copies(env).all(|it| it.age >= MEASURED_AFTER)
+                && env.cx.pace.stretch(env.cx.now - self.asked_at) >= MEASURED_AFTER;
+        if is_measured && !outlook.is_fastest {
+            let fastest = self.moving_copies(env).max_by_key(|it| it.best_rate);
+            self.watch.trial = fastest.map(|it| Box::new((env.cx.now, *it)));
             self.add_source(env, &sending);
         }
     }
