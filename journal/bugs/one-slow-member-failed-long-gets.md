@@ -1,5 +1,7 @@
 # One member's slow uplink failed long gets, and the gateway's line was blamed
 
+> Superseded in part by [Two slow members passed for a full line](two-slow-members-passed-for-a-full-line.md).
+
 **Found by** an independent test of [the wait for a long record](../decisions/a-get-watches-its-record-arrive.md), which caused it. Three members held values of 1 MiB, and one's uplink fell to 2.3 Mbit/s.
 A gateway with no limit refused up to 12 of 20 Redis gets as `slow_line`, though either other member could send the value in 0.9 s. Release 0.5.0 served all.
 

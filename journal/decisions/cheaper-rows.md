@@ -39,6 +39,23 @@ The profile is flat. These are shares of all the nodes' time before:
 Together, all nodes' time fell from 2.9 to 4.5 µs a record, with a median of 3.6, to 2.7 to 3.7, with 3.1, in six exports each. 0.4.1 took 1.7 to 3.3, with 2.2.
 The rest of that gap is the three hashes and a longer row. To skip the hash where a print matches would save a third of it. But memory that flips before a row is encoded would then go unseen at its own node, and each reader would refuse the page for up to a week.
 
+## Gets of long values
+
+[The fixes of 0.5.1](../figures/what-the-fixes-of-0.5.1-cost.md) had cost these a quarter. A get hashed its record as it came, again as evidence, and now a third time at its port.
+The later two are only for bad memory. So a record of 1 KiB or more keeps a print of 64 bits from just before it was hashed, and is hashed again only if that no longer fits.
+
+This is `bench/interfaces.py` on eight cores of a quiet machine, with that change alone, three runs each in turn:
+
+| gets of 64 KiB, thousands a second | before | after | the nodes' µs: before; after |
+| --- | --- | --- | --- |
+| Redis | 2.3, 2.9, 3.3 | 4.8, 3.8, 3.2 | 394; 322 |
+| HTTP/1.1 | 5.7, 5.9, 5.2 | 8.2, 9.2, 6.8 | 305; 209 |
+| HTTP/2 | 6.8, 7.0, 6.6 | 10.4, 10.9, 9.2 | 273; 198 |
+| Batches | 5.4, 5.5, 3.9 | 6.9, 6.9, 7.1 | 313; 244 |
+| `export`, the median of three in each | 3.2, 2.8, 3.1 | 3.3, 3.4, 3.5 | 475; 476 |
+
+That build printed every record. It gained nothing at 500 bytes, and exports of 20 bytes went from 508,000 a second to 466,000, within their ranges. So short values are left out. A record takes 8 bytes more in memory.
+
 ## Memory
 
 A sampling allocator showed what was alive, beside the resident size.
@@ -63,5 +80,5 @@ Rows are now boxed, and counted in full. The peak of `delete --from` with 200,00
 **What stands in the way.** An idle node has 4 to 5 MiB of its own, so 24 MiB needs a smaller program, or one whose busy code lies together: 20 of its 25 MB of code are mapped, as the system maps 64 KiB around each page that is used.
 A peak of 64 MiB leaves 24 beside the program and the prints, which is what else is alive with no slack at all.
 
-**Tests.** `a_long_record_gets_its_own_bucket_with_no_read`, `the_cache_counts_what_short_records_take_beside_their_bytes`, and the story `nothing_is_read_for_a_client_that_only_has_a_cursor_for_keys_until_it_is_back`.
+**Tests.** `a_long_record_gets_its_own_bucket_with_no_read`, `a_long_record_is_hashed_when_it_is_summed_or_decoded_and_only_printed_after_that`, `the_cache_counts_what_short_records_take_beside_their_bytes`, and the story `nothing_is_read_for_a_client_that_only_has_a_cursor_for_keys_until_it_is_back`.
 Two tests of cold buckets wrote only new long records, which are no longer read. Their keys now first have short values, so that they test what they did.

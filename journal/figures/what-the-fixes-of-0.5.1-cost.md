@@ -51,10 +51,8 @@ The clients' own CPU did not change: about 520 µs for a Python call, and 9 ms f
 
 ## The causes
 
-| what got slower | why | left as it is, since |
+| what got slower | why | what became of it |
 | --- | --- | --- |
-| Gets of 64 KiB, by a quarter to a third; exports of short values, by a quarter | [The ports hash each record once more](../bugs/an-answer-waited-unchecked.md). That is about 40 µs for 64 KiB, on a member's one thread for its ports. In a profile of an export of 20 B it is 6%, so it is not all of that row. | It keeps bad memory from changing an answer. |
-| `history`, by a seventh to a quarter | By a profile, the checksum of each line | It reads 250 MB/s or more. |
-| `delete --from` an export of long values | By a profile, the file is hashed against its manifest first | A cut file must delete nothing. |
-
-[What was mended](../decisions/cheaper-rows.md) is older than these fixes.
+| Gets of 64 KiB, by a quarter to a third; exports of short values, by a quarter | [The ports hash each record once more](../bugs/an-answer-waited-unchecked.md). That is about 40 µs for 64 KiB, on a member's one thread for its ports. In a profile of an export of 20 B it is 6%, so it is not all of that row. | For long values, [a print now does that](../decisions/cheaper-rows.md#gets-of-long-values). |
+| `history`, by a seventh to a quarter | By a profile, the checksum of each line | Left |
+| `delete --from` an export of long values | By a profile, the file is hashed against its manifest first | Left. A cut file must delete nothing. |
