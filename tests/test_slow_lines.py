@@ -1,6 +1,8 @@
 """A get of a long value is served if the lines can carry it in time, and is otherwise told why not."""
 
 import subprocess
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 import redis
@@ -47,13 +49,14 @@ def test_every_interface_says_that_a_line_is_too_slow(lab: Lab) -> None:
     assert record.value == VALUE
 
 
-def test_a_lone_nodes_line_is_named_too(lab: Lab) -> None:
-    node = lab.form(1)[0]
-    Client(node.url).put("long", VALUE)
-    gateway = lab.add("--gateway", "--deadline=3s")
-    wait_for(gateway.is_ready, "the gateway", 30)
-    choke(lab, [node], 600)
-    assert gateway.http("GET", "/v1/keys/long").problem == (503, "slow_line")
+def test_a_lone_nodes_line_is_named_too(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        lab = Lab(tmp_path, stack, replicas=1)
+        node, gateway = lab.add(), lab.add("--gateway", "--deadline=3s")
+        wait_for(lambda: node.is_ready() and gateway.is_ready(), "the nodes", 30)
+        Client(node.url).put("long", VALUE)
+        choke(lab, [node], 600)
+        assert gateway.http("GET", "/v1/keys/long").problem == (503, "slow_line")
 
 
 def received(node: Node) -> int:

@@ -5,10 +5,13 @@
 - Three members had uplinks of 2, 0.5 and 20 Mbit/s. A gateway with no limit refused 13 of 40 gets of 1 MiB as `slow_line`, and never asked the third.
 - With a lone node, a gateway on 1.5 Mbit/s said to try again, 16 times of 16. That mend had caused this.
 
-**Cause.** A get stopped adding sources when the last had added under a third to the speed, which is also true of any much slower one. And the refusal needed two senders, which one holder can't be.
+**Cause.** A get stopped adding sources when the last had added under a third to the speed, which is also true of any much slower one. Where members are near, only a quorum is asked, and only those counted as sources. And the refusal needed two senders, which one holder can't be.
 
-**Fix.** One test replaces both. On a full downlink a new copy takes its speed from the others. So a get adds a source after each half second of the last one's sending, until the fastest copy loses 30% of its rate, or four holders or all are sending.
+**Fix.** One test replaces both. On a full downlink a new copy takes its speed from the others. So a get adds a source after each half second of the last one's sending, until the fastest copy loses 30% of its mean rate, or four members or all are sending.
 Only then does it say `slow_line`.
+
+**Wrong at first.** The first try passed the core's tests and failed the finder's case. It still knew only two sources, and went by a copy's best rate, of which a flow on a line that had just been slowed kept under 60% by itself.
+In that sitting, one of six gets on a downlink of 2.7 Mbit/s also drew a second copy and failed. So a second source is now asked at 93% of the best rate, and not at nine tenths.
 
 **Cost.** Where the members are slow, or a new flow is starved on a full line, a failing get may have four copies sent, and not two.
 

@@ -26,7 +26,7 @@ const READING_AGE_MAX: Duration = ms(50);
 /// A port gives up at the deadline by a timer of its own, which knows no cause. A refusal comes this much sooner.
 const REFUSAL_LEAD: Duration = ms(500);
 /// A flow pauses now and then, so it takes up to this many times as long as at its best rate.
-const PAUSES: f64 = 1.1;
+const PAUSES: f64 = 1.07;
 
 /// Whether the transport would show a record of that length as it arrives.
 pub(super) fn shows(env: &Env, len: usize) -> bool {

@@ -13,7 +13,7 @@ use crate::wire::Content;
 
 /// Once so many holders are sending, a get asks no more of them.
 const SENDERS_MAX: usize = 4;
-/// A copy that falls below this share of its rate beside a new one has a full line.
+/// A copy that falls below this share of its mean rate beside a new one has a full line.
 const RATE_KEPT: f64 = 0.7;
 
 pub(super) struct Watch {
@@ -76,7 +76,8 @@ impl Get {
             || self.moving_copies(env).chain(holders().flat_map(|holder| arrivals::from(env, holder, len)));
         let outlook = Outlook::of(env, self.moving_copies(env), all())?;
         let senders = BTreeSet::from_iter(all().filter(|it| arrivals::is_steady(it)).map(|it| it.from));
-        let has_enough = senders.len() >= SENDERS_MAX || holders().all(|it| senders.contains(&it));
+        let has_enough = senders.len() >= SENDERS_MAX
+            || self.possible_sources(content).all(|it| senders.contains(&it.id()));
         Some(Outlook { is_fastest: has_enough || self.has_full_line(env) == Some(true), ..outlook })
     }
 
@@ -86,7 +87,7 @@ impl Get {
         let since = env.cx.pace.stretch(env.cx.now - *at);
         self.moving_copies(env).find(|it| it.age <= since && arrivals::is_steady(it))?;
         let same = self.moving_copies(env).find(|it| it.from == before.from && it.age > since);
-        let kept_len = RATE_KEPT * before.best_rate as f64 * since.as_secs_f64();
+        let kept_len = RATE_KEPT * before.arrived_len as f64 * since.div_duration_f64(before.age);
         Some(same.is_some_and(|it| (it.arrived_len.saturating_sub(before.arrived_len) as f64) < kept_len))
     }
 
@@ -103,13 +104,19 @@ impl Get {
         }
     }
 
-    /// Asks the holder that has gone longest without being asked for the record.
+    /// The known holders, and then the members that have yet to say what they hold. Near ones are not all asked.
+    fn possible_sources(&self, content: Content) -> impl Iterator<Item = &Candidate> {
+        let is_holder =
+            move |member: &&Candidate| self.evidence.holders(content).any(|it| it.id() == member.id());
+        let is_unheard = move |it: &&Candidate| !is_holder(it) && (it.is_unasked() || it.is_awaited);
+        self.search.nodes.iter().filter(is_holder).chain(self.search.nodes.iter().filter(is_unheard))
+    }
+
+    /// Asks the one that has gone longest without being asked for the record.
     fn add_source(&mut self, env: &mut Env, but: &[Id]) {
         let Some((content, _)) = self.awaited() else { return };
-        let is_fit = |member: &&Candidate| {
-            !but.contains(&member.id()) && self.evidence.holders(content).any(|it| it.id() == member.id())
-        };
-        let source = self.search.nodes.iter().filter(is_fit).min_by_key(|it| it.asked_for_long_at);
+        let others = self.possible_sources(content).filter(|it| !but.contains(&it.id()));
+        let source = others.min_by_key(|it| it.asked_for_long_at);
         if let Some(source) = source.map(Candidate::id) {
             self.sources = vec![source];
             self.ask_with(env, true, |_, member| member.id() == source);
