@@ -18,3 +18,5 @@ In that sitting, one of six gets on a downlink of 2.7 Mbit/s also drew a second 
 **Left.** If one slow holder sends and the others are asked and stay silent, the answer is `unavailable`. Nothing then shows whose line is slow, and another try may do.
 
 **Tests.** `a_second_source_that_is_slower_still_is_no_sign_of_a_full_line`, `slow_lines_are_named_once_enough_holders_have_sent` and `test_a_lone_nodes_line_is_named_too`.
+On real processes, the finder's cases now serve 30 of 30 gets, and name the line 5 times of 5. Those of the two earlier bugs serve 20 of 20 and 18 of 18.
+No test of the project's has a member that was not asked at first, and none has tried a get with an age beside a slow member.
