@@ -80,5 +80,23 @@ Rows are now boxed, and counted in full. The peak of `delete --from` with 200,00
 **What stands in the way.** An idle node has 4 to 5 MiB of its own, so 24 MiB needs a smaller program, or one whose busy code lies together: 20 of its 25 MB of code are mapped, as the system maps 64 KiB around each page that is used.
 A peak of 64 MiB leaves 24 beside the program and the prints, which is what else is alive with no slack at all.
 
+## All of it, against 0.4.1
+
+`030ce414` and a build with every change above ran in turn on a quiet machine of 32 cores, three times each, without link-time optimization. The short records ran beside the test of memory, on half of the cores each.
+
+| | 0.4.1 | now | 0.5.0's published share of 0.4.1's |
+| --- | --- | --- | --- |
+| `import` of 4,000 values of 64 KiB, a second | 2,170; 2,336; 2,315 | **2,121; 1,953; 1,954** | 0.58 |
+| Their `export` | 3,787; 3,466; 3,919 | 3,848; 3,971; 3,753 | 1.0 |
+| `import` of 200,000 of 20 bytes, in thousands | 25; 25; 24 | 37; 41; 37 | 1.3 |
+| Their `export`: the median and range of nine | 502 (428 to 660) | 494 (434 to 595) | 0.80 |
+| The nodes' µs for each of those | 2.9 | **4.4** | |
+| The median node's peak with 700,000 records, MiB | 127; 130; 126 | **87; 85; 93** | 1.2 |
+| The highest node's | 133; 160; 155 | 111; 104; 105 | |
+
+So long imports are at 0.84 of 0.4.1's rate. The nodes take about 210 µs more for each, of which three hashes are 120 by calculation. Short exports match its rate on spare cores, and take half as much CPU again.
+The lower peak is not these changes' doing: on the crowded machine, 0.5.0 had 91 MiB and 0.4.1 157, in one run each. Why that differs from the published runs is not known.
+Each whole run took 12 s longer than 0.4.1's, in the test of memory. Whether the ring formed or loaded more slowly was not noted.
+
 **Tests.** `a_long_record_gets_its_own_bucket_with_no_read`, `a_long_record_is_hashed_when_it_is_summed_or_decoded_and_only_printed_after_that`, `the_cache_counts_what_short_records_take_beside_their_bytes`, and the story `nothing_is_read_for_a_client_that_only_has_a_cursor_for_keys_until_it_is_back`.
 Two tests of cold buckets wrote only new long records, which are no longer read. Their keys now first have short values, so that they test what they did.
