@@ -71,7 +71,31 @@ The prefetches of state were switched every second inside one ring of 60, ten ti
 **Wrong guesses.** That the samples on functions' first instructions were loads from the table of global offsets: a build without that table cost the same. That prefetching would gain here as it did in the C program:
 a round uses only part of those lines, and fetching all of them cost what it saved.
 
-## What stands in the way
+## Six cores at seven copies
+
+`bench throughput --nodes 7 --replicas 7`, on a quiet machine of 32 cores, with no link-time optimization. The commits ran in turn, three times, and each search ran beside a fixed rate on other CPUs and the same disk.
+
+| | 0.5.0 | `b422b687` |
+| --- | --- | --- |
+| µs a request, at 80,000 a second | 65, 68, 68 | 67, 70, 68 |
+| p99 in ms, at that rate | 106, 362, 208 | 322, 385, 216 |
+| The highest rate with p99 under 100 ms, in thousands | 52, 57, 62 | 67, 52, 67 |
+
+So the fixes since 0.5.0 and the gains cancel, to within these runs' spread. These rates are far below [0.5.0's own figure](what-stops-a-small-ring.md#beside-041) of 101,000, which had link-time optimization and another day's machine.
+etcd did not run, as only its slower 3.4 was at hand. **Five times etcd is still missed.** It allows 30 µs a request, and the profile has no place to save the rest:
+
+| at 50,000 a second, on the crowded machine | share |
+| --- | --- |
+| The `sync` thread, three quarters of it in the kernel | 15% |
+| The ports | 13% |
+| Storing accepts; the orderer; reading records first, mostly those that are not cached | 10; 8; 6% |
+| Decoding; encoding; encoding once more, only to count bytes for the budget | 8; 3; 2% |
+| Sealing, opening, sending and receiving | 9% |
+| Across all of those: the allocator; copying; trees; hash tables | 7; 6; 7; 4% |
+
+The seven nodes use 5.1 cores at 20,000 a second, and 5.4 at 80,000, since they spend what is spare on shorter rounds. So a request's time means something only beside its rate.
+
+## What stands in the way of 1.7 ms
 
 As packaged, the ports, the syncs and the upkeep take 1.0 ms a request. That leaves 0.7 for 18 turns of `ring`, or 39 µs each, where a C program that only wakes, reads and sends [takes 18 to 32](cost-of-a-request.md#the-rooflines), and the node 97.
 If every turn that the table calls avoidable went, with the ports' marks, a request would gain about an eighth (calculated). Halving it takes half the datagrams, as with reads from one member under a lease, which would make right answers depend on clocks.

@@ -1,7 +1,8 @@
 //! Tells from one-way delays whether a queue is building on a path.
 //!
 //! The two clocks differ by an unknown offset, which drops out against the least delay seen. Queues on the way
-//! back don't show, and random loss says nothing.
+//! back don't show, and random loss says nothing. A receiver's clock that runs fast looks like a queue. So while the
+//! clocks drift, none counts for more than it adds to the round trip, which one clock measures.
 
 use super::{Seconds, micros};
 
@@ -19,6 +20,8 @@ const SHORT_QUEUE_MEMORY: Seconds = 2.0;
 const GAP_MAX: Seconds = 0.25;
 /// The least delay is forgotten after one or two of these, in case the route has changed.
 const BASE_EPOCH: Seconds = 15.0;
+/// Clocks have drifted if the least round trip is so much longer than the least delays of its two ways.
+const DRIFT_MAX: Seconds = 0.006;
 /// So many losses among the last 64 pieces are no longer chance: a short buffer or a policer is dropping them.
 pub const LOSSES_MAX: u32 = 6;
 
@@ -48,12 +51,32 @@ pub enum Verdict {
     Congested(Delivery),
 }
 
+/// In this epoch and the last.
+#[derive(Clone, Copy)]
+struct Least([Seconds; 2]);
+
+impl Default for Least {
+    fn default() -> Least {
+        Least([Seconds::INFINITY; 2])
+    }
+}
+
+impl Least {
+    fn with(&mut self, delay: Seconds, begins_epoch: bool) -> Seconds {
+        let [current, last] = self.0;
+        self.0 = if begins_epoch { [delay, current] } else { [current.min(delay), last] };
+        self.0[0].min(self.0[1])
+    }
+}
+
 /// The delay of a path with no queue.
 #[derive(Clone, Copy, Default)]
 struct Base {
     /// The first delay seen, in microseconds. The others are counted from it.
     offset: Option<u32>,
-    least: [Seconds; 2],
+    out: Least,
+    back: Least,
+    round_trip: Least,
     epoch_ends: Seconds,
     /// Jitter that keeps packets in order adds a delay that no slowing removes.
     allowance: Seconds,
@@ -92,15 +115,20 @@ impl Sample {
 }
 
 impl Base {
-    fn queue(&mut self, sent_at: Seconds, arrived: u32) -> Seconds {
+    fn queue(&mut self, sent_at: Seconds, arrived: u32, round_trip: Seconds) -> Seconds {
         let raw = arrived.wrapping_sub(micros(sent_at));
         let delay = f64::from(raw.wrapping_sub(*self.offset.get_or_insert(raw)) as i32) / 1e6;
-        if sent_at >= self.epoch_ends {
-            (self.least, self.epoch_ends) = ([delay, self.least[0]], sent_at + BASE_EPOCH);
+        let begins_epoch = sent_at >= self.epoch_ends;
+        if begins_epoch {
+            self.epoch_ends = sent_at + BASE_EPOCH;
             self.allowance *= 0.9;
         }
-        self.least[0] = self.least[0].min(delay);
-        (delay - self.least[0].min(self.least[1]) - self.allowance).max(0.0)
+        let least_out = self.out.with(delay, begins_epoch);
+        let least_back = self.back.with(round_trip - delay, begins_epoch);
+        let least_round_trip = self.round_trip.with(round_trip, begins_epoch);
+        let has_drifted = least_round_trip - (least_out + least_back) > DRIFT_MAX;
+        let bound = if has_drifted { round_trip - least_round_trip } else { Seconds::INFINITY };
+        ((delay - least_out).min(bound) - self.allowance).max(0.0)
     }
 
     /// Amid noise, a short queue that comes back at a much lower rate is not one. Elsewhere it is someone else's.
@@ -127,9 +155,9 @@ impl Gauge {
         self.fates.count_ones() >= LOSSES_MAX
     }
 
-    /// How long a piece waited on its way.
-    pub fn queue(&mut self, sent: Mark, arrived: u32) -> Seconds {
-        self.base.queue(sent.at, arrived)
+    /// How long a piece waited on its way, given that its acknowledgement has just come.
+    pub fn queue(&mut self, sent: Mark, arrived: u32, now: Seconds) -> Seconds {
+        self.base.queue(sent.at, arrived, now - sent.at)
     }
 
     /// What was sent before `cut_at` has been answered for. A calm spell is judged once it has lasted `spell`.

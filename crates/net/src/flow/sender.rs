@@ -355,7 +355,7 @@ impl Sender {
 
         let spell = (path.round_trip() / 2.0).clamp(0.005, 0.05);
         let (lag, cut_at) = (path.round_trip() + spell, path.pacer.cut_at.max(self.uplink.cut_at));
-        let queue = path.gauge.queue(sent, ack.arrived);
+        let queue = path.gauge.queue(sent, ack.arrived, now);
         if sent.at > cut_at {
             self.strain.note_delay(queue, now);
         }

@@ -32,6 +32,29 @@ fn a_copy_fills_any_uplink_and_adds_little_delay() {
 }
 
 #[test]
+fn a_clock_that_is_slewed_does_not_pass_for_a_queue() {
+    let mut misses = Vec::new();
+    for drift in [-1.0 / 12.0, -0.01, 0.002, 0.01, 1.0 / 12.0] {
+        for round_trip in [0.002, 0.05, 0.3] {
+            let [mut values, mut copies] =
+                [(); 2].map(|()| Net::new(Link::new(10.0, 2.0), 0.005, &[round_trip]));
+            (values.drift, copies.drift) = (drift, drift);
+            for _ in 0..8 {
+                values.send(0, Lane::Requests, 1 << 20);
+                values.run(2.0);
+            }
+            let (in_time, got) = (values.peers[0].got.len(), copies.copy(40.0, |_| {})[0]);
+            let wait = copies.wait_at(0.99);
+            let figures =
+                format!("{drift:.3}, {round_trip}: {in_time} values, {got:.1} Mbit/s, wait {wait:.3}");
+            println!("{figures}");
+            misses.extend((in_time < 8 || got < 7.5 || wait > 0.2).then_some(figures));
+        }
+    }
+    assert!(misses.is_empty(), "{misses:#?}");
+}
+
+#[test]
 fn heavy_random_loss_does_not_throttle_a_copy() {
     let mut net = Net::new(Link::new(10.0, 0.1), 0.03, &[0.3]);
     let got = net.copy(30.0, |_| {})[0];

@@ -44,6 +44,8 @@ pub struct Net {
     pub radio: Link,
     /// The share of all packets that come late, and by how much.
     pub late: (f64, Seconds),
+    /// By what share the peers' clocks run faster than the sender's.
+    pub drift: f64,
     pub upload: Option<Upload>,
     pub peers: Vec<Peer>,
     packets: BTreeMap<(u64, u64), Packet>,
@@ -86,6 +88,7 @@ impl Net {
             stalls: (0.0, 0.0),
             radio: Link::new(f64::INFINITY, 1.0),
             late: (0.0, 0.0),
+            drift: 0.0,
             upload: None,
             peers: Vec::new(),
             packets: BTreeMap::new(),
@@ -154,7 +157,8 @@ impl Net {
         let peer = &mut self.peers[index];
         let Some(arrived) = peer.downlink.pass(0, piece.len() + OVERHEAD, due) else { return };
         // Its clock is far from the sender's, and about to wrap.
-        let receipt = peer.receiver.take(NodeKey([99; 32]), piece, arrived + 4290.0).unwrap();
+        let by_its_clock = arrived * (1.0 + self.drift) + 4290.0;
+        let receipt = peer.receiver.take(NodeKey([99; 32]), piece, by_its_clock).unwrap();
         if let Some((_, bytes)) = receipt.message {
             assert!(bytes == filler(u64::from_be_bytes(bytes[..8].try_into().unwrap()), bytes.len()));
             peer.got.push((arrived, bytes.len()));
