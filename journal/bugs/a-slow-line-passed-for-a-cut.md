@@ -21,7 +21,10 @@
 | Failed or over 1 s, before | 0.23% | 0.22% | 0.05% | 0.05% | 0.085% | 13 |
 | After | 0.02% | 0.09% | 0 | 0.005% | 0.015% | 0 |
 
-What is left is writes whose orderer has turned slow, in the seconds before [its verdict](../../docs/internals/bad-lines.md#slow-lines).
+With 1,600 nodes and `--churn rough --sudden --seconds 30`, seeds 1 to 3 went from 0.066, 0.039 and 0.057% to **0.013, 0.006 and 0.017%**, and from 36 failures to none. Those runs also have [the changes for a cut](../decisions/a-cut-leaves-time-for-requests.md).
+The simulator had a third to a half of the real figure, so this may not be the only cause there.
+
+What is left is mostly writes whose orderer has turned slow, in the seconds before [its verdict](../../docs/internals/bad-lines.md#slow-lines).
 
 **Test.** `a_node_whose_line_turns_slow_does_not_take_itself_for_cut_off`.
 

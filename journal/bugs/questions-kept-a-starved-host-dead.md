@@ -1,7 +1,7 @@
 # Questions kept a starved host dead
 
 **Found by** the test `repair_does_not_feed_on_itself_when_a_cut_heals`, when [a change to repair](../decisions/a-cut-leaves-time-for-requests.md) gave it another history. It has 1,600 simulated nodes, 100 to a core.
-Two minutes after the load had ended, one host's nodes were still off the ring, which breaks promise 7. No answer was wrong. About 45 other histories of that kind had no such end, with that change or without.
+Two minutes after the load had ended, one host's nodes were still off the ring, which breaks promise 7. No answer was wrong. About 50 other histories of that kind had no such end, with that change or without.
 
 **Cause.** The host's rounds took 7 s. In each its nodes were called dead, and then answered all that had waited. One of them heard 36 packets a second, with no client anywhere.
 
@@ -27,5 +27,5 @@ A wrong guess was that the answers were too old to count. They were within their
 
 **Test.** `the_late_answer_of_a_node_that_is_held_dead_calls_forth_few_questions` checks both rules. The evidence that they end a collapse is that one history.
 
-**Cost.** With 110 nodes to a core, nine seeds had no collapse either way. The ring was right after 20 s with both builds. All copies were in place after 34 s on average, against 31 before, which I did not trace.
+**Cost.** With 110 nodes to a core, twelve seeds had no collapse either way. The ring was right after 20 s with both builds. All copies were in place after 34 s on average, against 32 before, which I did not trace.
 A member that loses two questions in a row to an unlisted node stops asking until it hears it again, and takes it for apart. That can refuse a write, and never begins one late.

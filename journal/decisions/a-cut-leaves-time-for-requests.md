@@ -80,7 +80,8 @@ The simulator's processor time for those runs fell from 78 to 99 s to 70 to 91, 
 ## What it costs
 
 - After an outage in a large ring, a range with five or six live members has its dead replaced 6 s later on average, and 12 s at most. Its copy was gentle already. One more death ends the wait, if it leaves none to spare.
-- The death of a single node was not measured again. Outside an outage its seat is filled after 6 s, as before.
+- Ordinary deaths are served as before. With 20 of 1,000 killed, in seeds 1 to 3, writes resumed within 1.09, 1.13 and 1.32 s with both builds. The longest gets were 499, 476 and 1,027 ms, against 451, 478 and 1,264.
+  All copies were in place 16, 9 and 8 s after the load ended, against 10, 9 and 14.
 - Gets guess wrong for longer: from 10 to 20 s into the cut their median is about 160 ms, against 140.
 
 **Tests.** `a_regions_cut_leaves_its_first_seconds_to_requests`, and `many_deaths_are_told_in_few_packets_and_stir_only_their_neighbours`.
