@@ -1,6 +1,6 @@
 # A lease would stop old members
 
-> Superseded by [No lease keeps promise 9](no-lease-keeps-promise-9.md), as to its cost and the verdict.
+> Superseded by [No lease keeps promise 9](no-lease-keeps-promise-9.md), as to its cost.
 
 **Problem.** Behind a cut, a recovered range's old members serve old records, and take puts that are later set aside. The docs called that a limit, [on this argument](what-a-recovery-cannot-know.md#members-that-return-behind-a-cut-it-stands):
 they can't tell a cut from a ring whose other nodes are dead, and there promise 9 has them serve. This is a second reading. It is reasoning alone: nothing was built or model-checked.

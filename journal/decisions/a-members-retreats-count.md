@@ -30,6 +30,6 @@ The first form forgot what the right clock had gained since its last step. In th
 
 With one member at 108%, 150% or 200%, a put that is held up for 2 s is still saved.
 
-**Why no switch.** The steps travel in a new field of a question about the time, and the write's age in one of its date. Older nodes skip both. The rule holds where the entry node, the orderer and that member have it.
+**Why no switch.** The steps travel in a new field of a question about the time, and the write's age in one of its date. Older nodes skip both. The rule holds where the entry node, the orderer and that member run 0.5.1.
 
 **An earlier attempt.** The entry node's own clock says that such a write still has time, so it would never only ask what became of it. The orderer therefore treats the attempt as that question.

@@ -24,7 +24,7 @@ What is left is the stated limit: the write's node was frozen with most of the n
 ## Two equal pauses
 
 The rest are frozen while the entry node's process is stopped, and it is then frozen for as long. The mend is to take one clause out, `a-stopped-process-has-missed-no-answer`. I ran the stories so.
-`stated_limit_two_equal_pauses_*` then loses no write, and `a_report_that_nobody_awaits_teaches_no_route` fails, as a node that wakes from any long stop refuses its first writes.
+`known_issue_two_equal_pauses_*` then loses no write, and `a_report_that_nobody_awaits_teaches_no_route` fails, as a node that wakes from any long stop refuses its first writes.
 The fault suite's `late-writes` [demands those](../bugs/a-write-as-its-node-wakes.md), and every node sees the same in both cases. So the clause stays.
 
 The kernel's times of arrival would part the two only while peers still send the stopped node postmarks, which is for a few seconds.

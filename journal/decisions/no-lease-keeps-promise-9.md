@@ -53,3 +53,12 @@ A lease refuses in cuts and outages that need no operator, to guard against an o
 The refusal belongs where the doubt arises, in `recover`. That [refuses through the smaller side of a cut](../../docs/recovering.md#running-it). On the larger side it has only the operator's word, as in the table's second ring.
 
 **A rule that would pass the test, and mend nothing.** Members that stop after ten minutes on the smaller side would pass `known_issue_old_members_serve_behind_a_cut`, which waits 15. A recovery that came sooner would still meet them.
+
+## A second reading
+
+No ring can have all three things, but the verdict does not follow from that. **A lease is a fix left to try.**
+
+- The project puts right answers above availability. Today's rule keeps promise 9 and gives up right answers, which is the wrong way round.
+- The 36 pairs prove little. `exile.rs` counts any refusal before an order against promise 9, and lets a lease lapse at any restart, so it fails every finite lease by construction.
+- A lease that a ring opts into would weaken no other ring.
+- "Refuses through the smaller side" has [known exceptions](only-the-larger-side-recovers.md): a side with nearly half of the nodes, and one that newcomers have made the larger.

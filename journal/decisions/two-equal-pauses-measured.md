@@ -24,3 +24,11 @@ Promise 9 has that write served, and the fault suite's `late-writes` [met such w
 | Hold the write until a question that was sent at the wake is answered | It would mend the third row. In the first the process never ran between the freezes, and the answer agrees. |
 | Refuse only if the key was written during the stop's last part | Busy keys always were, and they are the ones that get a write in that moment. |
 | Count peers' packets by the kernel's times of arrival | Peers soon stop sending to a silent node, so it spares only stops of some seconds more. |
+
+## A second reading
+
+The runs stand, but they don't justify the verdict. **This is a fix left to try,** and a known issue, with `known_issue_two_equal_pauses_*`. The limit that 0.5.0 stated stays as it was.
+
+- "The one mend" overstates. The last table has a rule that would mend the first table's third row.
+- The [promises](../../docs/promises.md#late-and-unanswered-writes) already let a waking node refuse a write that it can't tell from a late one. And one that comes just after a suspend, as of that laptop, [is refused today](../bugs/a-write-as-its-node-wakes.md).
+- So the clause keeps a lost write, to spare refusals within 0.1 s of waking.

@@ -92,7 +92,7 @@ fn slow_clocks_on_all_hosts_but_one_begin_no_write_late() -> Checked {
 /// Every node sees what it would if the newer put had come well within the deadline.
 #[test]
 #[should_panic(expected = "a late write undid a newer one")]
-fn stated_limit_slow_clocks_on_every_host_begin_a_write_late() {
+fn known_issue_slow_clocks_on_every_host_begin_a_write_late() {
     let slow_down = |ring: &mut Ring, slow: &[usize], rest: [usize; 2]| {
         slow.iter().chain(&rest).for_each(|&m| ring.world.set_clock_rate(m, 75));
         Ok(())

@@ -284,7 +284,7 @@ fn two_equal_pauses_too_short_for_a_question_to_be_missed_begin_no_write_late() 
 /// Every node sees what it would if the write had been sent as the process woke, and nothing had been frozen.
 #[test]
 #[should_panic(expected = "a late write undid a newer one")]
-fn stated_limit_two_equal_pauses_pass_unseen_by_a_process_that_was_stopped_in_the_first() {
+fn known_issue_two_equal_pauses_pass_unseen_by_a_process_that_was_stopped_in_the_first() {
     let first_pause = |ring: &mut Ring, own: &[usize]| {
         own.iter().for_each(|&m| ring.world.pause(m));
         ring.run_for(12 * SECOND)?;
