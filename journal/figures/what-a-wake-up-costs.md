@@ -60,9 +60,10 @@ Without link-time optimization, 38% of the samples are on a function's first ins
 | The reserve's 17 files are counted only when that can matter | From 1.2 to 0.5% of a quiet node | Kept |
 | The ring's clock is shared with the driver's copy, and a lone packet needs no list | The copy fell by 0.45% of a quiet node, and the clock's own code rose by 0.41. The miss had only moved. | Dropped |
 | Prefetching the driver's 17 KB and the transport's 5 at each wake-up | 144 µs a turn against 143. With 8 or 24 KB of stack, 149 and 144. With all that they point to, 157. | Dropped |
+| The same prefetches, and the allocator's next blocks, in the package's build | 109 against 119 in one ring, and 90 against 93 in another. Single seconds ran from 54 to 150, with the machine's other work. | Not shown either way. It needs a quiet machine. |
 | Prefetching the 400 or 1,200 hottest lines of code | 163, 161 and 157, 164, against 163, 164 | Dropped |
 | The heap on huge pages; no address randomization | 153, 164, 159 and 149, 158, 153, against 154, 165, 160 | As before, too little |
-| Functions linked in the order of their samples, with no link-time optimization | 141, 151, 155 against 171, 171, 167 | The package's profile does that already. |
+| Functions linked in the order of their samples, with no link-time optimization | 141, 151, 155 against 171, 171, 167 | Not tried on a package, whose profile groups its hot functions. |
 | The package linked by `lld`, which sorts by the profile's call graph | 91, 91, 110, 93, 100, 96 against 97, 97, 106, 94, 97, 90 | No gain |
 
 The shares are of one run each, and the first two were taken before rows got [prints from their bytes](../decisions/cheaper-rows.md). The three kept changes together are below what a ring's whole time can show here, as one ring's spells differ by up to a tenth.
