@@ -3,7 +3,7 @@
 use super::*;
 use crate::context::config::Config;
 use crate::replica::founding::EmptyStore;
-use crate::types::{Contact, Lineage, test_peer};
+use crate::types::{Contact, Lineage, Request, Response, Ticket, test_peer};
 use crate::wire::{Packet, Postmark, Read, RingTime, TimelineName, Transmit};
 
 const LINEAGE: Lineage = Lineage(1);
@@ -114,4 +114,24 @@ fn a_lanes_reads_wait_for_a_full_line() {
         sent += node.poll_transmits().len();
     }
     assert_eq!(sent, 1000);
+}
+
+#[test]
+fn lanes_that_their_machine_holds_up_keep_only_what_they_have_lately_served() {
+    let taken = |hold: Hold, served: usize| {
+        let mut node = gateway();
+        (node.cx.config.requests_max, node.lanes.open_until) = (100, Time::NEVER);
+        for number in 0..2 {
+            let mut lane = node.lanes.berths[number].lane.take().unwrap();
+            lane.cx.delays.holds[hold as usize] = 1;
+            lane.cx
+                .events
+                .extend((0..served / 2).map(|_| Event::Answer(Ticket(0), Ok(Response::Value(None)))));
+            node.handle_shift(NOW, Shift { lane, ring: node.ring.snapshot().into(), queries: Vec::new() });
+        }
+        (0..600).for_each(|key| _ = node.handle_request(NOW, Request::Get { key: key.to_string().into() }));
+        node.lanes.clients()
+    };
+    let counts = [taken(Hold::Sending, 0), taken(Hold::Processor, 300), taken(Hold::Window, 0)];
+    assert_eq!(counts, [100, 300, 600]);
 }
