@@ -2,7 +2,7 @@
 //! of the peers. Only the sessions' bookkeeping needs the lock: system calls, codecs and encryption do without.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use ringkeep_core::{Contact, Packet, Sender, Transmit, prefetch};
@@ -23,18 +23,23 @@ const SEALED_A_TURN: usize = 128;
 const BATCHES_A_TURN: usize = 16;
 const READ_TURNS_MAX: usize = 2;
 const READ_LEN_MAX: usize = 256 << 10;
-/// A turn is mostly over within so many tries, which cost less than a sleep.
-const LOCK_SPINS: usize = 400;
+/// A turn takes about 0.1 ms, and the shortest sleep of a virtual core five times that.
+const LOCK_SPIN_TIME: Duration = Duration::from_micros(300);
+const SPINS_A_TRY: usize = 20;
 const LOCK_TRIES: usize = 50;
 const LOCK_TRY_GAP: Duration = Duration::from_micros(50);
 
 /// Stays out of the lock's queue. A thread in it may be handed the lock while asleep, and a virtual core is slow to wake.
 fn lock_unfairly<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    for tries in 0..LOCK_SPINS + LOCK_TRIES {
+    let (began, mut sleeps) = (Instant::now(), 0);
+    while sleeps < LOCK_TRIES {
         match mutex.try_lock() {
             Some(guard) => return guard,
-            None if tries < LOCK_SPINS => std::hint::spin_loop(),
-            None => std::thread::sleep(LOCK_TRY_GAP),
+            None if began.elapsed() < LOCK_SPIN_TIME => (0..SPINS_A_TRY).for_each(|_| std::hint::spin_loop()),
+            None => {
+                std::thread::sleep(LOCK_TRY_GAP);
+                sleeps += 1;
+            }
         }
     }
     mutex.lock()
