@@ -46,7 +46,32 @@ So longer rounds remove the cliff, and the new way takes 30% off `ring`. In over
 **The waits got no better there, and may be worse.** In the run of 740 the machine waited for its host four times as much as in any of the upper row's, and served 63,000. I chose the lower row for its queueing, which was the trouble among real members, where cores are idle.
 It costs memory in overload, and a long shift now keeps its thread's socket unread. Over HTTP/2 it served 71,000 of 80,000, in one step.
 
+### Tried later, on the same kind of machine
+
+| option | result |
+| --- | --- |
+| Rests of 2 ms for the ports, at 30,000 a second | 129 / 192 and 132 / 204 in two calm steps, against 137 / 228 and 170 / 258, for 2 µs more. Half of all steps were disturbed, and at the full rate processors are what is short, so it was left. |
+| Rests of 1 ms, rounds of 0.5 and a read every 1 | Medians of 160 to 163, and 15 µs more |
+| A shift begins 128 or 512 requests, not 4,096 | No step of eight was under 670 ms at 68,000, where the four others took 190 to 1,039 |
+
+### The transport's lock
+
+Among 20,000 real members the lanes' threads never ran for over three cores' worth, with up to two idle. Counters on the lock showed why, with three such threads on a crowded machine.
+It is held for 1.1 µs a datagram, and 0.12 ms a turn. A thread that found it taken spun for a few microseconds and then slept for 50, which took 500. So they waited for twice as long as it was held.
+
+It now spins for up to 0.3 ms. That costs up to 15 µs a request where the lock is contended.
+
+| gets' median, in pairs | sleeping | spinning |
+| --- | --- | --- |
+| 32,000 a second on four cores, played members | 435; 353; 386 | 201; 271; 386 |
+| 68,000 among 20,000 real members, a fast machine | 641; 674 | 468; 641 |
+| The same, a slow one | 2,069; 2,303 | 1,414; 772 |
+
+Those builds had no link-time optimization or profile. Yielding in place of spinning looked worse, in one pair.
+
 ## What stands in the way
+
+**The lock is next.** At 68,000 a second among real members there are 640,000 datagrams, so it is held for about 70% of the time (calculated). Sessions would have to be split among the hatches.
 
 On that machine a request costs 100 µs at 68,000 a second, so seven of the eight cores are busy. It has seven datagrams, and sending and reading them is over half of that: about 8 µs each.
 More than half of that is the kernel's, which on loopback also delivers each to the played members. Among real members, where an emulator takes datagrams in batches, the whole request costs 60 µs.
