@@ -27,6 +27,9 @@ What passes is within a few percent of half. In the ring of 220, such a side ser
 | Count a node as dead if its host refuses a connection | So does a firewall that rejects, and the router of a node behind relays. A machine that is really gone refuses nothing. |
 | Count a node as dead if it said goodbye, or is revoked | It may have started again behind the cut, and not have heard. |
 
+An independent test then cut five neighbours off a ring of 16 that ran 0.5.0, upgraded them, and recovered there, 5 times of 5. Registers begin with 0.5.1, so only four of the eleven were counted.
+Until the ring requires 0.5.1, a check now gives no such count, and a ring of any size goes by its keys (`a_ring_that_has_kept_no_registers…`).
+
 **What stands.** A small side that takes in more newcomers than the other has nodes passes, if it serves any hundredth of the keys. And the larger side may recover a range whose quorum is on the smaller, which is [another matter](a-lease-would-stop-old-members.md).
 
 **Cost.** A script that recovers three survivors of seven, or one of three, needs `--most-are-gone`. A dozen of the project's tests did.
