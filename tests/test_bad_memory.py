@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, Node, wait_for
+from known_issue import known_issue, the_bug
 from lab import Lab
 
 GOOD, BAD = b"price=100;", b"price=900;"
@@ -98,6 +99,19 @@ def test_a_long_value_that_changes_while_its_client_is_slow_is_not_sent_whole(la
     time.sleep(1)
     assert alter(lab.processes[3].pid)
     assert value.replace(GOOD, BAD) not in read_all(connection)
+
+
+@known_issue
+def test_a_short_value_that_changes_while_its_client_is_slow_is_not_sent(lab: Lab) -> None:
+    node, gateway = lab.form(3)[0], add_gateway(lab)
+    assert node.http("PUT", "/v1/keys/k", GOOD.ljust(60_000, b".")).status == 201
+    connection = send(gateway, 200 * "GET k\r\n")
+    assert connection.recv(1, socket.MSG_PEEK) == b"$"
+    time.sleep(1)
+    assert alter(lab.processes[3].pid)
+    received = read_all(connection)
+    with the_bug():
+        assert BAD not in received
 
 
 def frame(kind: int, flags: int, stream: int, payload: bytes) -> bytes:

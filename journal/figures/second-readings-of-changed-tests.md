@@ -53,7 +53,10 @@ That node took 3.8 s to rejoin, where the others took 0.6 to 1.4 s, and the load
 | --- | --- | --- | --- |
 | test_releases.py, `…one_release_a_night` | An independent test of files | The install after a purge had become one after a removal, so nothing covered a first install. | It has both since 3dfd27a2. |
 | The simulator's judge of last copies | An independent test of erasures | It excused a destroyed copy after any later delete of its key. The reading back deletes every third key, so a third went unjudged. | A delete no longer removes a set-aside row, and since 787cab89 the judge is 0.5.0's. |
-| The three stories that count set-aside rows | The same | They counted after about 15 s, and no longer at the end. | Put back by the same commit |
+| `the_last_words_of_a_node_that_leaves…` | A reading of the mends of erasing | A leaver now stays 0.6 s for its last word, so it had not vanished when the put began. | The story cuts its power at the old moment. |
+| `a_leaver_that_loses_power…`, which replaced an expected failure | The same | It let a leaver that can't start again go unnamed, and did not look for the value. | It demands that such a store has no row of it. The files of a node that has left are not wiped, and stay out of `erase`'s reach. |
+| The exhaustive test in `rules/recovery/caches.rs` | The same | Beside a copy on a node of 0.5.0, it no longer demands that `keep` serves the latest value. | Not restored, as no rule can. That node tells no tick. A newer cached row with a prompt fence, and an older one with a late fence, then look the same, and the test now has both. It still demands that the key is named, and the latest value set aside. |
+| The three stories that count set-aside rows | An independent test of erasures | They counted after about 15 s, and no longer at the end. | Put back by the same commit |
 
 ## As strict, or stricter
 

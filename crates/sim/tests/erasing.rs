@@ -242,6 +242,13 @@ fn a_leaver_that_loses_power_at_any_moment_is_called_away_or_never_runs_again() 
     let mut endings = BTreeSet::new();
     for delay in (0..).map(|step| step * 150 * MS) {
         let mut ring = ring_of(4)?;
+        let (_, id) = written_key(&mut ring)?;
+        let has_value = |ring: &Ring| {
+            [Table::Records, Table::Cache]
+                .iter()
+                .any(|table| ring.world.machines[3].disk.ids(*table).contains(&id))
+        };
+        ring.wait(|ring| has_value(ring))?;
         ring.world.leave(3);
         ring.wait(|ring| !ring.world.machines[0].status().unwrap().left.is_empty())?;
         ring.run_for(delay)?;
@@ -251,6 +258,10 @@ fn a_leaver_that_loses_power_at_any_moment_is_called_away_or_never_runs_again() 
         ring.world.crash(3);
         ring.run_for(5 * SECOND)?;
         let was_away = named_as_away(&mut ring) == [3];
+        assert!(
+            was_away || !has_value(&ring),
+            "after {delay} µs, a node that has the value is not called away"
+        );
         ring.world.start(3);
         ring.run_for(5 * SECOND)?;
         let is_back = ring.world.machines[3].is_running();

@@ -98,6 +98,8 @@ fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_orderer(
     assert!(ring.ask(SLEEPER, Request::Inspect(Some(ring.world.machines[LEAVER].contact)))?.is_ok());
     ring.run_for(500 * MS)?;
     assert!(ring.world.machines[LEAVER].has_left());
+    // It vanishes now, without the rest of its last word.
+    ring.world.crash(LEAVER);
     assert!(ring.put(SLEEPER, &key)?.is_ok());
     Ok(())
 }
