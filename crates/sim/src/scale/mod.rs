@@ -127,7 +127,7 @@ pub struct Options {
     /// Spread the nodes over this many hosts [default: a host for each node]
     #[arg(long, value_parser = value_parser!(u32).range(8..=1_000))]
     pub hosts: Option<u32>,
-    /// Put all of a host's nodes in one region, as on rented machines
+    /// As on rented machines: put all of a host's nodes in one region, and let their start take no work
     #[arg(long, requires = "hosts")]
     pub regional_hosts: bool,
     /// The cores that each host's nodes share [default: work takes no time]
@@ -244,8 +244,9 @@ pub fn measure(options: &Options) -> Checked<Report> {
     let mut fleet = start::converged(options, &Arc::new(wan));
     let ages = options.max_age.map(|it| (std::time::Duration::from_secs(it), options.aged_share));
     fleet.shards.iter_mut().for_each(|shard| shard.ages = ages);
-    // All nodes start at one instant, which would leave crowded hosts behind for the whole run.
-    let hosts = Vec::from_iter(fleet.shards.iter_mut().map(|shard| shard.world.processors.take()));
+    // Rented machines start their nodes in turn. At one instant, crowded ones would stay behind for the whole run.
+    let rented = fleet.shards.iter_mut().filter(|_| options.regional_hosts);
+    let hosts = Vec::from_iter(rented.map(|shard| shard.world.processors.take()));
     fleet.set_troubles(!options.sudden);
     fleet.run_for(3 * SECOND)?;
     fleet.start_followers(options.followers)?;

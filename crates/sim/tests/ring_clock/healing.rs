@@ -5,6 +5,20 @@ use ringkeep_core::Vote;
 use super::*;
 
 #[test]
+fn a_node_that_is_seated_again_after_a_cut_refuses_no_write() -> Checked {
+    for seed in 0..24 {
+        let mut ring = Ring::formed(seed, Settings { replicas: 5, ..Settings::default() }, 0..7)?;
+        let key = ring.keys_of(1).next().unwrap();
+        ring.world.cuts = vec![Cut::Apart(vec![1, 2])];
+        ring.run_for(35 * SECOND + seed * 40 * MS)?;
+        ring.stop_faults();
+        ring.settle()?;
+        assert_eq!(ring.put(2, &key)?.err(), None, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_gateway_that_reaches_both_sides_of_a_cut_writes_to_both() -> Checked {
     for seed in 0..4 {
         let (mut ring, _) = ring(seed, 0..6)?;

@@ -1,6 +1,7 @@
 //! When a poll begins, and whom it asks.
 
 use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use super::{CHECK_INTERVAL, Reach, Timekeeper, URGENT_INTERVAL, Witness, is_alone};
@@ -23,6 +24,9 @@ const WANTED_INTERVAL: Duration = ms(250);
 const NEWS_INTERVAL: Duration = ms(50);
 const NEWS_LIFE: Duration = secs(3);
 const HOSTS_ASKED: usize = 5;
+const UNLISTED_INTERVAL: Duration = secs(1);
+/// A node that is heard again after a cut is asked this soon. A large ring's absent nodes are too many to go through so often.
+const UNLISTED_LOOK_INTERVAL: Duration = ms(50);
 
 impl Timekeeper {
     pub(super) fn begin_if_due(&mut self, cx: &mut Context, ring: &Overlay, slots: &Slots) {
@@ -93,6 +97,23 @@ impl Timekeeper {
             self.has_news = false;
         }
         self.herald.take().into_iter().for_each(|peer| self.ask(cx, slots, peer));
+    }
+
+    /// Asks the nodes that the table lacks, but which may answer, so that writes to them lose no time.
+    pub(super) fn ask_unlisted(&mut self, cx: &mut Context, ring: &Overlay) {
+        let now = cx.pace.real_now();
+        if now < self.unlisted_due {
+            return;
+        }
+        self.unlisted_due =
+            now + if ring.is_ring_large(cx) { UNLISTED_INTERVAL } else { UNLISTED_LOOK_INTERVAL };
+        self.unlisted_asked.retain(|_, at| now - *at < UNLISTED_INTERVAL);
+        for contact in ring.unlisted_in_reach(cx) {
+            if let Entry::Vacant(unasked) = self.unlisted_asked.entry(contact.id()) {
+                unasked.insert(now);
+                cx.send(&contact, TimeCheck::bare_question(cx.config.gateway, None));
+            }
+        }
     }
 
     fn is_unasked(&self, cx: &Context, peer: &Peer) -> bool {

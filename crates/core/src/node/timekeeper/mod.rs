@@ -36,7 +36,6 @@ const PATIENCE: Duration = secs(1);
 const MEETING_TIME: Duration = secs(10);
 /// A member that has met nobody for so long is the first of its ring to start, or is cut off.
 const STRANDED_TIME: Duration = secs(5);
-const UNLISTED_INTERVAL: Duration = secs(1);
 const TABLE_TIME: Duration = secs(10);
 const GATEWAYS_MAX: usize = 64;
 /// Telling them takes at most one of so many parts of the line.
@@ -106,8 +105,9 @@ pub(super) struct Timekeeper {
     told: Option<Timeline>,
     /// They are not told again before this.
     tell_at: Time,
-    /// When nodes that the table lacks are next asked, so that writes to them lose no time.
+    /// When it next looks for nodes that the table lacks, and those that it has lately asked.
     unlisted_due: RealTime,
+    unlisted_asked: BTreeMap<Id, RealTime>,
 }
 
 impl Timekeeper {
@@ -135,6 +135,7 @@ impl Timekeeper {
             told: None,
             tell_at: cx.now,
             unlisted_due: RealTime::default(),
+            unlisted_asked: BTreeMap::new(),
         }
     }
 
@@ -271,11 +272,8 @@ impl Timekeeper {
                 self.witnesses.clear();
             }
         }
-        if now >= self.unlisted_due && kept("unlisted-nodes-are-asked-the-time") {
-            self.unlisted_due = now + UNLISTED_INTERVAL;
-            for contact in ring.unlisted_in_reach(cx) {
-                cx.send(&contact, TimeCheck::bare_question(cx.config.gateway, None));
-            }
+        if kept("unlisted-nodes-are-asked-the-time") {
+            self.ask_unlisted(cx, ring);
         }
         if self.witnesses.is_empty() {
             self.begin_if_due(cx, ring, slots);

@@ -83,7 +83,7 @@ impl View {
         self.table.begin_telling_strangers(cx.now);
     }
 
-    pub(super) fn is_ring_large(&self, cx: &Context) -> bool {
+    pub fn is_ring_large(&self, cx: &Context) -> bool {
         self.table.len().max(self.weather.size()) >= cx.config.tuning.large_ring_min
     }
 
