@@ -6,11 +6,12 @@ use super::*;
 
 #[test]
 fn a_node_that_is_seated_again_after_a_cut_refuses_no_write() -> Checked {
-    for seed in 0..24 {
-        let mut ring = Ring::formed(seed, Settings { replicas: 5, ..Settings::default() }, 0..7)?;
+    for seed in 0..200 {
+        let settings = Settings { replicas: 5, table_capacity: usize::MAX, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..7)?;
         let key = ring.keys_of(1).next().unwrap();
         ring.world.cuts = vec![Cut::Apart(vec![1, 2])];
-        ring.run_for(35 * SECOND + seed * 40 * MS)?;
+        ring.run_for(35 * SECOND + seed * 5 * MS)?;
         ring.stop_faults();
         ring.settle()?;
         assert_eq!(ring.put(2, &key)?.err(), None, "seed {seed}");
