@@ -29,9 +29,17 @@ The promises gained two lines that a second reader called new limits: a cache st
 
 Several new tests were never seen to fail without their fixes, among them the transport's two of nodes that are off a roll, the story of a rolling restart, and the node's `a_get_that_arrives_during_a_pause…`, `an_overtaken_get…` and `many_connections_take_turns…`. [Those of erasing and of the commands](tests-of-erasing-without-their-fixes.md) now have been.
 
+## What the run of 20,000 left
+
+[It had no wrong answer](where-the-time-goes.md#the-fourth-run). None of these is traced:
+
+- 14 requests were refused while 2,000 nodes joined, and writes' p99 rose to 527 ms.
+- 337 were refused outside a cut after its first 10 s. In the 45 s after it healed, 8,573 were refused and 157 ended unknown.
+- A gateway that had been offered twice its limit served 55,000 of 68,000 a second in the next 12 s, where it had served all. Its mend came later.
+
 ## Not run
 
-- A burst of 20,000 joins, or of 2,000 into a loaded ring. The largest were 150 on real processes, and 3,000 in the simulator.
+- A gateway's refusal of its excess among real members, and etcd beside this code.
 - The README's test command on 2 cores.
 - A campaign of fresh seeds, the fault suite at full size, and most of the older cases.
 

@@ -219,3 +219,92 @@ At the gateway's limit, its hatches took 1.5 cores, its lanes 1.3, its ports 0.8
 
 The members need the third run's 170 machines, as 125 were crowded. A rehearsal comes first, with 3,000 nodes on 24 machines. It tries the new steps, and answers the last part of question 4 on the unchanged product:
 one machine can't hold a gateway at 68,000 requests a second and enough real members to serve it. [They were not the cause](the-rigs-threads-were-not-the-gateways-trouble.md).
+
+### The table
+
+At `010e2393`, one run of 21 minutes, built as a package is but with an earlier commit's profile. It took 623 core-hours, and the rehearsal 48. The 170 machines' speeds ran from 0.53 to 1.45 of the median's, and each had 62 to 148 nodes.
+**All 84.4 million operations were linearizable,** given 120 ms for the clocks, and all 6.6 million written keys were read back. No node crashed. The columns and the least times are counted as [above](#the-first-run), for 1,360 cores.
+
+| phase | least possible | took: half; 90%; the last | computing | sending | disk | the rig | waiting: for the host; the disk; messages | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Forming | 91 s | 121; 130; 141 s | 14% | 3% | 1% | 7% | 5; 1; 71% | All waited for three seeds, which turned nodes away 12,500 times. The last five were in Oceania and South America, and over 75% idle. |
+| Loading | 2.4 s | 40; 40; 54 s | 38% | 6% | 11% | 11% | 6; 9; 22% | Slower machines: the last two had over 60% stolen, and commits of 40 ms, against 3 |
+| Serving: gets, p50 / p99 | 127 / 245 ms | **150 / 304 ms.** Machines' own p99: 242; 337; 1,086 | 16% | 3% | 2% | 9% | 8; 2; 63% | Three had 46 to 69% stolen. The next two were idle, in South America, and far from the hot keys. |
+| Serving: writes | 122 / 312 ms | **160 / 331 ms** | | | | | | Round trips: from Oceania even the median is 321. |
+| 2,000 more join, under load | 61 s | 75; 81; 92 s | 21% | 3% | 2% | 10% | 8; 2; 57% | All waited for one seed. |
+| A cut's first 10 s, outside it: gets | As when calm | **234 / 2,958 ms** | 42% | 6% | 4% | 10% | 7; 3; 31% | More work on every machine. A thread queued 0.7 ms for each turn on the median one, and 22 on the worst. |
+| Healing, after 45 s | about 1 s | 0; 20; 73 s | 37% | 5% | 4% | 11% | 8; 3; 35% | Slower machines: four of the last five had 52 to 65% stolen. |
+| Reading 5.4 million keys back | 19 s | 24; 35; 56 s | 25% | 4% | 1% | 8% | 10; 0; 55% | The last two had 65% stolen. The next were in Oceania, with two gets in flight for each node. |
+
+Serving is seconds 30 to 90 of its load. The ring had 22,000 nodes from the joins on. The gateways' keys were read back apart.
+
+### The answers
+
+1. **The ring held.** No sample had a range without a quorum, and no node had over 30 ranges, where the third run's founders had 2,000.
+2. **The joins and `rough` churn are borne, and the cut is hardly better.** During the joins 14 of 5.3 million requests were refused. Gets took 151 / 310, and writes 163 / 527.
+3. **A calm ring is as it was.** Neither [the seats for far readers](../decisions/seats-for-far-readers.md) nor the cheaper rounds show in this one ring.
+4. **A gateway serves about twice as much, and still misses its waits.**
+5. **The ring comes back from overload in 10 s. The gateway did not.**
+
+| | third run | fourth run | target |
+| --- | --- | --- | --- |
+| Machines' time that was stolen; those with over 30% | 9%; 10 | 8%; 10 | |
+| Gets; cold ones; writes | 151 / 294; 134 / 260; 160 / 335 | 150 / 304; 134 / 259; 160 / 331 | 140 / 265; 160 / 330 |
+| Failed or over 1 s, `steady` | 0.0003% | 0.009%. None failed. | 0.002% |
+| The same in the first 30 s of `rough`; in 60 s | 0.17% | 0.088%; 0.060%. None failed. | 0.03% |
+| The cut, outside it: the same in the first 10 s | 6.8% | 6.2%. 0.1% failed. | 2% |
+| Served from then on; p99 of gets | 99.94%; 740 | 99.98%; 576 | 99.9%; 400 |
+| Failed or over 1 s in the 45 s after it healed; after that | 1.6%; 0.08% | 1.2%; 0.03% | 1%; 0.002% |
+| Processor time of a request | 3.4 ms | 3.7 ms | 1.7 |
+
+The code and the machines both differ, so no row shows what one change gained. Each change's own entry has that. Much of each tail enters by the few machines whose hosts took their cores:
+
+| through machines with so much stolen | under 10% | 10 to 30% | more |
+| --- | --- | --- | --- |
+| Machines, while serving | 136 | 24 | 10 |
+| Gets; cold ones | 152 / 304; 136 / 250 | 144 / 288; 136 / 242 | 160 / 576; 144 / 543 |
+| Failed or over 1 s: `steady` | 0.0008% | 0.0017% | 0.15% |
+| 60 s of `rough` | 0.025% | 0.025% | 0.57% |
+| The cut's first 10 s | 4.6% | 7.0% | 47% |
+| p99 of gets from then on | 337 | 403 | 1,938 |
+
+### Pushed
+
+| offered through every node, for 15 s each | served | gets | failed or over 1 s | the median machine was busy |
+| --- | --- | --- | --- | --- |
+| 136,000 a second | All | 159 / 351 | 0.04% | 51% |
+| 272,000 | 271,900 | 192 / 1,266 | 1.7% | 82% |
+| 408,000 | 404,000 | 748 / 8,884 | 39%. About 0.5% of writes ended unknown. | 90% |
+| Then 68,000, from 10 s on | All but 18 | 157 / 329 | 0.04% | 37% |
+
+The first run's ring gave way at 204,000, on a quarter fewer cores.
+
+Three gateways had eight cores each. Two machines were about as fast as the members' median, and one half as fast again. One of the slower ran `e3a77a0f`, **built without link-time optimization or a profile,** which [alone costs a member a third](what-a-wake-up-costs.md#by-thread).
+So its column overstates the gain. Each step counts 9 s after its first three, and all used 128 connections.
+
+| offered a second | before, slower machine | now, slower machine | now, faster machine |
+| --- | --- | --- | --- |
+| 20,000 by Redis: gets | 136 / 234 | 136 / 259 | 125 / 185 |
+| The same, beside the ring's own load, which makes keys hot | 185 / 353 | | 125 / 193 |
+| 68,000 | 36,600 served, median 1.3 s | All but 0.1%, 1,002 / 2,003 | All, 201 / 543 |
+| The same, beside the ring's load | | | All, 201 / 517 |
+| 100,000; 110,000 on the faster | 28,900 served | 90,900, median 3.0 s | 109,000, median 1.7 s |
+| 130,000; 150,000 | | 57,200, and clients are cut off | 97,300, the same |
+| Then 68,000 again | | 54,900 | |
+| 68,000 over HTTP/2; 80,000 | | 47,200 | 65,200 |
+
+Past its limit the new gateway kept requests for seconds, and some writes ended unknown. [That was a regression](../bugs/an-overloaded-gateway-kept-too-much.md), and its mend has run only among played members.
+The ring was then kept for two minutes more, to try [a spin on the transport's lock](../decisions/the-protocols-thread-only-looks-packets-over.md#the-transports-lock).
+
+### What stands in the way
+
+| gap | the measurement that shows it | what it would take |
+| --- | --- | --- |
+| A gateway's gets at 68,000: 201 / 543, against 130 / 220 | The same gateway meets it at 20,000. At 68,000 its lanes ran for 2.9 cores and queued for 1.7 while 2.2 were idle, and the tunnels and the emulator took 2.0. The lanes never passed 3.0 cores, on either machine. | Sessions split among the hatches, as [their one lock](../decisions/the-protocols-thread-only-looks-packets-over.md#what-stands-in-the-way) is then held 70% of the time. [Cores that wake quickly](the-rigs-threads-were-not-the-gateways-trouble.md). |
+| The most that it serves: 109,000 and 65,000, against 110,000 and 80,000 | By Redis that is on the faster machine, with waits of seconds. Over HTTP/2 the ports take 1.8 cores, against 0.7 by Redis at that rate. | The same, and [HTTP's cost has no one place](../decisions/the-protocols-thread-only-looks-packets-over.md#what-stands-in-the-way). |
+| The cut's first 10 s: 6.2%, against 2% | A node's work still rises 2.5 times, from 1.25 to 3.2% of a core, and it sends 106 datagrams a second, against 56. Copies are 14 KB/s of that, news 13, heartbeats 4.7 and ballots 4.6. The rehearsal's 3,000 had the same rise, and 1.7%. | [The first peak has no one cause](../decisions/a-cut-leaves-time-for-requests.md#what-stands-in-the-way). The machines carry 16 nodes to a core, and a volunteer's carries one. |
+| The p99 after that: 576, against 400 | It is 337 through the 89 machines with under 10% stolen, and 1,938 through the nine with over 30%. | Machines that keep their cores |
+| `rough`: 0.06%, against 0.03% | It is 0.025% through all but the twelve machines with over 30% stolen. | The same |
+| Gets through every node: 150 / 304, against 140 / 265 | Cold gets meet it. 27% of gets went by a hub, and from South America all gets had a p99 of 370, against 250 for cold ones. Quiet machines miss as much. | Several rosters for a hot key, or [more addresses than a router bears](../decisions/seats-for-far-readers.md#what-stands-in-the-way). The simulator's 23 rings of 28 are not confirmed: this one real ring missed. |
+| A request's processor time: 3.7 ms, against 1.7 | The protocol's thread takes 67 turns a second, of 142 µs each, for 56 datagrams each way. | [Half the datagrams](what-a-wake-up-costs.md#what-stands-in-the-way-of-17-ms) |
+| Six cores at seven copies: about as 0.5.0's 2.8 times etcd, against 5 | [A request takes 68 µs](what-a-wake-up-costs.md#six-cores-at-seven-copies), where that allows 30, and no part has over 15%. etcd was not timed again. | |
