@@ -16,4 +16,4 @@ So the put lost all 33 s of the cut, though its node had been exchanging message
 The second now counts for each node that is asked, and a small ring looks for new ones every 50 ms. No node is asked more often than before, and the rule for writes is unchanged.
 A large ring still looks once a second, as each of its nodes always has absent ones to go through. [Its refusals after a cut](../../docs/known-issues.md) stay a known issue.
 
-The story then passed 400 reshuffles of 400. `a_node_that_is_seated_again_after_a_cut_refuses_no_write` moves the cut's end across the beat.
+The story then passed 400 reshuffles of 400. `a_node_that_is_seated_again_after_a_cut_refuses_no_write` moves the cut's end across the beat, and fails without the mend. My first form of it, with 24 seeds and the default table, passed without it.

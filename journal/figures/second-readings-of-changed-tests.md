@@ -27,7 +27,7 @@ An independent test of recovery and the switch found that 390e4383 and 5f07decc 
 | From 0.5.0, `status` did not have to name the switch. | It must name the command and one of that switch's protections before, and not list the protection afterwards. |
 | The check that the switch was not thrown passed on either the notices or `status`. | Both must agree. |
 
-An older gateway now holds the switch back, by design, so no scenario can have both one in use and no `--now`. `upgrade-switch` keeps the gateway. At seven copies there is only that form.
+An older gateway now holds the switch back, by design, so no scenario can have both one in use and no `--now`. `upgrade-switch` keeps the gateway. A later reading found that seven copies and the internet had only that form, so each now has an unforced one too. Both passed once, from 0.5.0.
 The mends were written by the last reader, and nobody has read them in turn.
 
 Each ran once in its short form, on a build of f3c701ca, four at a time on four shared cores. The machine's load was 120 to 300, on 32 cores.
@@ -87,3 +87,16 @@ Nothing needed doing.
 | | `Exile::recover`, in long_shots/tidings.rs | The same wait and assertions, in two functions |
 | | The stand-in's `/readyz`, relay.py, `at_writes`, guards/mod.rs, the unit tests in fence.rs, cases.rs and revert.rs, `Turn` in three models and in rules/apply | The same. They follow new fields and signatures. |
 | | Tests that are new in 0.5.1 and changed since: joined parts, `elect_beside`, frozen spares, a time in doubt | The first three gain cases. The last edits lines with their sums taken off. |
+
+## Beside the changes for speed
+
+A reader who wrote none of it went through `e3a77a0f..ccf0c978`, and ran nothing. The mends below have had no reader but their authors.
+
+| change | verdict | since then |
+| --- | --- | --- |
+| In `scale`, work took no time until the warm-up. | It narrowed the fault of `repair_does_not_feed_on_itself…` and `known_issue_weak_hosts…`. | Only `--regional-hosts` does that, which neither uses. The first passes, and the second fails as expected. |
+| Two stories of leaving | Less strict | Restored |
+| The exhaustive test in caches.rs | More cases, but the latest value need not be kept beside an older node's copy | Left, as no rule can order those |
+| `test_lanes.py` | Three threads, for four | Left, as the hatches' threads are gone |
+| `--most-are-gone` in a dozen tests, the gateway's test of `erase`, cold buckets, and the rest | As strict, or stricter | |
+| Three limits in the promises | Wider than 0.5.0's | Taken out, and listed as known issues |
