@@ -188,6 +188,7 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-10 [Second readings of the tests that changed for 0.5.1](figures/second-readings-of-changed-tests.md)
 - 2027-01-10 [Scenarios that fail CI by chance](figures/scenarios-that-fail-ci-by-chance.md)
 - 2027-01-10 [Requests beside faults in 0.5.0](figures/steady-in-0.5.0.md)
+- 2027-01-10 [Independent tests of the speed changes](figures/independent-tests-of-the-speed-changes.md)
 - 2027-01-10 [Independent tests of 0.5.0 and of the first mends for 0.5.1](figures/independent-tests-of-the-first-mends.md)
 - 2027-01-10 [An independent test of edited rosters, and of the limits](figures/an-independent-test-of-edited-rosters.md)
 - 2027-01-10 [An independent test of 0.5.0](figures/an-independent-test-of-0.5.0.md)
@@ -333,6 +334,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A newcomer was ready too soon, and a first setting landed ahead](bugs/a-newcomer-was-ready-too-soon.md)
 - 2027-01-10 [A new key hid a recovery from its old members](bugs/a-new-key-hid-a-recovery.md)
 - 2027-01-10 [A long timeout stopped the Python client's writes](bugs/a-long-timeout-stopped-python-writes.md)
+- 2027-01-10 [A long `SET` through a home uplink is sent twice, and then refused](bugs/a-long-set-is-sent-twice.md)
 - 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md) ([superseded](bugs/a-slow-line-was-told-to-try-again.md))
 - 2027-01-10 [A line that turned slow passed for a cut](bugs/a-slow-line-passed-for-a-cut.md)
 - 2027-01-10 [A liar had a write applied twice, and another lost](bugs/a-liar-had-a-write-applied-twice.md)

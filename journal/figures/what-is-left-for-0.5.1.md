@@ -20,12 +20,12 @@ The promises gained two lines that a second reader called new limits: a cache st
 
 ## Changes that no independent test has tried
 
-- The orderer's keyed sum on its own writes, the check of a record's sum at the ports, and the leave that waits for a silent member
-- Long gets on slow lines, and the refusal `slow_line`
-- The checksums of an archive's lines, and the last byte of a long HTTP reply
-- A leaver's last word and its wait for spare copies, `erase`'s second walk, the refusal of a smaller side, and the ticks that order undated caches
-- The mends for what the independent tests found: erasure orders, unchecked mandates, nodes that are off a roll, caches in a second recovery, and spans before the switch
-- The time that is pushed only to gateways, and far ranges that move in turn
+[The latest tests](independent-tests-of-the-speed-changes.md) tried the rest.
+
+- Unchecked mandates, and a dismissal from behind a NAT
+- The turns that ranges take after a cut, the questions to a swamped node, and the ticks that order undated caches
+- A gateway as its own hub under faults, and memory snapshots under open lanes
+- Seats for far readers in a ring that mixes releases
 
 Several new tests were never seen to fail without their fixes, among them the transport's two of nodes that are off a roll, the story of a rolling restart, and the node's `a_get_that_arrives_during_a_pause…`, `an_overtaken_get…` and `many_connections_take_turns…`. [Those of erasing and of the commands](tests-of-erasing-without-their-fixes.md) now have been.
 
@@ -41,7 +41,7 @@ Several new tests were never seen to fail without their fixes, among them the tr
 
 - A gateway's refusal of its excess among real members, and etcd beside this code.
 - The README's test command on 2 cores.
-- A campaign of fresh seeds, the fault suite at full size, and most of the older cases.
+- A large campaign of fresh seeds, the fault suite at full size, and most of the older cases. Those that recover after losing half of their nodes now need `--most-are-gone`.
 
 With 200,000 records, 200 joins were still moving ranges after 110 s, where 0.5.0 rested after 79 s. That is one run of each, on builds and cores that differed. A second try, `ringkeep-load bench storm --nodes 8 --joins 200 --keys 200000 --seconds 15` on five crowded cores, was stopped after eight minutes, before even 0.5.0's run had ended.
 
