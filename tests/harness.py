@@ -7,7 +7,7 @@ import random
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -32,13 +32,14 @@ def wait_for(condition: Callable[[], object], what: str, seconds: float = 90) ->
         time.sleep(0.1)
 
 
-def free_ports(count: int) -> int:
+def free_ports(count: int, promised: Iterable[int] = ()) -> int:
     """The first of `count` free ports in a row, below those that the kernel gives to clients."""
+    unusable = BROWSERS_REFUSE.union(promised)
     # Tests that run side by side keep to their own, as a stopped node's ports seem free.
     share = 5000 // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
     lowest = 2000 + share * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     for first in random.SystemRandom().sample(range(lowest, lowest + share - count), 100):
-        if BROWSERS_REFUSE & set(range(first, first + count)):
+        if unusable & set(range(first, first + count)):
             continue
         try:
             with ExitStack() as sockets:

@@ -44,7 +44,9 @@ class Lab:
         return process
 
     def add(self, *flags: object) -> Node:
-        index, node = len(self.nodes), Node(free_ports(3))
+        # A node that is stopped will want its ports again.
+        promised = (it.http_port + offset for it in self.nodes for offset in range(3))
+        index, node = len(self.nodes), Node(free_ports(3, promised))
         self.nodes.append(node)
         join = [f"--invite={self.invitation}", f"--join={self.nodes[0].peer_addr}"] if index else []
         self.processes.append(self.start(index, *join, *flags))

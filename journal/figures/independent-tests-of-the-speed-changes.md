@@ -33,7 +33,7 @@ Up to 98 keys a run passed only the checker's rules. Five of the 17 loads failed
 
 ## Not tried
 
-Fixes after d5713c51, and its ticks; a cut's pacing; unchecked mandates; gateways and dismissals behind a NAT; over 64 gateways; damage in indexed archives; a member put back with its memory under lanes. Hubs and hot keys were not confirmed in use.
+The ticks of d5713c51; a cut's pacing; unchecked mandates; gateways and dismissals behind a NAT; over 64 gateways; damage in indexed archives; a member put back with its memory under lanes. Hubs and hot keys were not confirmed in use.
 
 ## Leads
 
@@ -49,3 +49,11 @@ By reading:
 - Attempts at a future-dated recovery share `epoch_min`, so a missed cache may count as heeded.
 - A widest far claim that can't move blocks others' steering.
 - A gateway cut off with a revoked node keeps its cache.
+
+## A short third test, at e030977b
+
+It took ten minutes, and found nothing new. Two recorded loads, through open lanes and of long values, had 62,000 tries, 33 faults and no wrong answer. A flooded gateway kept all 294,577 sets that it acknowledged, and none of the 28,423 that it refused.
+
+- Two known issues showed. In a ring of 0.5.0, `recover` ran on five cut-off nodes of 16 that had most keys, and 140 acknowledged puts were lost. Replies of 60 kB came altered after a flip in memory.
+- Seven tries of long puts failed over 15 s after the last fault. Its control gave no verdict, so a regression is not ruled out.
+- It only read the gauge under drifting clocks, and the questions to unlisted and to swamped nodes.

@@ -65,6 +65,14 @@ A restart of 50 ms so takes 8 to 10 s to settle. By reading, a busy key's digest
 Once, on a crowded machine, the right disk was taken for old after the wrong one had run. That looks like the known issue of an old disk beside a laggard, and has no mend.
 It did not show in the 9 runs above, nor in 6 starved ones. One of those failed, by refusals for overload.
 
+## A node that returns, in test_erasing.py
+
+Once, in CI at `e030977b`, the values that had been deleted while a node was away stayed in its folder for all 180 s. That run's logs were gone, so **the cause is inferred.**
+The test stops a node, adds four, and starts the first again. A new node could draw the stopped one's ports, in 1.6% of CI's runs by calculation, and the first would then never start.
+
+Three of 24 runs that shared one range of ports stuck in just that way, on three builds, and their logs said that a port was in use. Of 48 runs in network namespaces of their own, all passed, in 77 to 109 s.
+A lab now gives no node the ports of an earlier one. The test's steps, limits and assertions are unchanged.
+
 ## Mended earlier
 
 | scenario | cause | mend |
