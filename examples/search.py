@@ -76,10 +76,11 @@ def main() -> None:
     commands.add_parser("find").add_argument("words", nargs="+")
     args = parser.parse_args()
     db = sqlite3.connect(args.index)
-    db.executescript(SCHEMA)
+    # Only `follow` writes. SQLite refuses at once one of two that set a new index up together.
     if args.command == "follow":
+        db.executescript(SCHEMA)
         follow(db, args.prefix, args.nodes)
-    else:
+    elif db.execute("SELECT 1 FROM sqlite_master WHERE name = 'words'").fetchall():
         find(db, args.words)
 
 

@@ -319,6 +319,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
 - 2027-01-10 [A second recovery had the last copies deleted](bugs/a-second-recovery-hid-the-first.md)
 - 2027-01-10 [A second `revert` kept the spam that the first had put back](bugs/a-second-revert-kept-spam.md)
+- 2027-01-10 [A search locked the example's new index](bugs/a-search-locked-a-new-index.md)
 - 2027-01-10 [A seal outran a doubt](bugs/a-seal-outran-a-doubt.md)
 - 2027-01-10 [A rewritten input, a cut archive file, and a clock that was set ahead](bugs/three-leads-in-files-and-clocks.md)
 - 2027-01-10 [A resumed import undid an edit with a key's later line](bugs/a-later-line-undid-an-edit.md)

@@ -1,5 +1,7 @@
 import signal
+import sqlite3
 import sys
+from contextlib import closing
 from pathlib import Path
 
 from harness import ROOT, run, running, wait_for
@@ -22,3 +24,9 @@ def test_the_example_index_outlasts_a_spare_node_that_refuses_it(lab: Lab, tmp_p
         for process in lab.processes[1:]:
             process.send_signal(signal.SIGCONT)
         indexes("after")
+
+
+def test_a_search_of_the_example_index_takes_no_lock_that_its_follower_needs(tmp_path: Path) -> None:
+    with closing(sqlite3.connect(tmp_path / "index.db")) as follower:
+        follower.execute("BEGIN IMMEDIATE")
+        assert run(sys.executable, ROOT / "examples/search.py", tmp_path / "index.db", "find", "x") == b""
