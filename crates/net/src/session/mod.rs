@@ -33,8 +33,8 @@ pub use envelope::{Unwrapped, introduced_by, is_wrapped, sender_of, unwrap, wrap
 pub use holding::Parked;
 use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments};
 pub use open::Output;
-pub use peers::PEERS_MAX;
 use peers::{FormerRun, PEER_LIFE, Peer};
+pub use peers::{MAPPING_LIFE, PEERS_MAX};
 pub use recent::{Recent, TICKS_A_SECOND, Tick, tick_at};
 pub use releases::draw_boot;
 use replay::ReplayWindow;

@@ -19,7 +19,7 @@ pub const PEER_LIFE: Tick = 1800 * TICKS_A_SECOND;
 /// A peer that was heard this lately is known better than the table knows it.
 const FRESH_FOR: Tick = 5 * TICKS_A_SECOND;
 /// How long a silent NAT is sure to keep a port open.
-const MAPPING_LIFE: Tick = 25 * TICKS_A_SECOND;
+pub const MAPPING_LIFE: Tick = 25 * TICKS_A_SECOND;
 /// How long one may go on letting in whoever was called.
 pub const MAPPING_LIFE_MAX: Tick = 300 * TICKS_A_SECOND;
 /// An erasure names a gateway that has been away for so long, as it may still have the value.

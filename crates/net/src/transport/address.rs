@@ -2,15 +2,17 @@
 //!
 //! When a home router's address changes, the UDP flows that peers had opened to a forwarded port may
 //! keep the old one for as long as the node sends on them. So witnesses are also asked over TCP, and
-//! after a move the node prefers the flows that peers open anew, and goes back only on a word over TCP.
+//! after a move the node has peers open flows anew, prefers those, and goes back only on a word over TCP.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use ringkeep_core::{Contact, NodeKey, codec};
+use rustc_hash::FxHashMap;
 
 use super::{Shared, State};
-use crate::session::{TICKS_A_SECOND, Tick};
+use crate::crypto::random;
+use crate::session::{MAPPING_LIFE, TICKS_A_SECOND, Tick};
 use crate::wire::{Control, Lane, frame};
 
 const VOTE_LIFE: Tick = 60 * TICKS_A_SECOND;
@@ -53,8 +55,24 @@ pub struct AddressVotes {
     heard: Tick,
     unanswered_since: Option<Tick>,
     ask_due: Tick,
-    /// The address that it has last moved from, and until when flows may still show it.
-    former: Option<(IpAddr, Tick)>,
+    last_move: Option<Move>,
+}
+
+struct Move {
+    from: IpAddr,
+    /// Until when flows may still show that address.
+    stale_until: Tick,
+    /// In the probes that peers were asked to send to the new address.
+    nonce: u64,
+    /// Where each one's probe came from, and when. No other flow is known to be new.
+    probed_from: FxHashMap<NodeKey, (SocketAddr, Tick)>,
+}
+
+impl Move {
+    fn new(from: IpAddr, now: Tick) -> Move {
+        let nonce = u64::from_ne_bytes(random());
+        Move { from, stale_until: now + STALE_FLOWS_LIFE, nonce, probed_from: FxHashMap::default() }
+    }
 }
 
 impl AddressVotes {
@@ -66,7 +84,7 @@ impl AddressVotes {
             heard: 0,
             unanswered_since: None,
             ask_due: 0,
-            former: None,
+            last_move: None,
         }
     }
 
@@ -79,8 +97,19 @@ impl AddressVotes {
         (self.heard, self.unanswered_since) = (now, None);
     }
 
-    fn address_of_stale_flows(&self, now: Tick) -> Option<IpAddr> {
-        self.former.filter(|(_, until)| now < *until).map(|(ip, _)| ip)
+    pub fn note_probe(&mut self, from: Contact, nonce: u64, now: Tick) {
+        if let Some(moved) = self.last_move.as_mut().filter(|moved| moved.nonce == nonce) {
+            moved.probed_from.insert(from.key, (from.addr, now));
+        }
+    }
+
+    #[cfg(test)]
+    pub fn nonce_of_move(&self) -> Option<u64> {
+        self.last_move.as_ref().map(|moved| moved.nonce)
+    }
+
+    fn recent_move(&self, now: Tick) -> Option<&Move> {
+        self.last_move.as_ref().filter(|moved| now < moved.stale_until)
     }
 
     /// Whether to move to `seen`. A wider address wins at once, an equal one needs a second witness if
@@ -104,7 +133,7 @@ impl Shared {
     /// A housemate passes on what it has made sure of. Any other peer tells what its own flow shows.
     pub fn note_seen_by_datagram(self: &Arc<Self>, state: &mut State, witness: NodeKey, ip: IpAddr) {
         let now = self.now();
-        if state.votes.address_of_stale_flows(now) == Some(ip)
+        if state.votes.recent_move(now).is_some_and(|moved| moved.from == ip)
             && state.live_housemates(now).iter().all(|it| it.key != witness)
         {
             return self.ask_witnesses(state, now);
@@ -130,15 +159,22 @@ impl Shared {
         }
         self.move_to(state, SocketAddr::new(ip, old.addr.port()));
         if is_same_scope {
-            state.votes.former = Some((old.addr.ip(), now + STALE_FLOWS_LIFE));
-            let request = codec::encode(&Control::PleaseProbe(state.sessions.me, 0));
+            state.votes.last_move = Some(Move::new(old.addr.ip(), now));
             for peer in state.last_heard(TOLD_OF_MOVE) {
-                self.enqueue(state, peer, Lane::Probe, frame::CONTROL, request.clone());
+                self.ask_for_new_flow(state, peer);
             }
             // No outsider can call them at the old address.
             for housemate in housemates.into_iter().filter(|_| scope(ip) == Scope::World) {
                 self.send_control(state, housemate, &Control::Seen(ip));
             }
+        }
+    }
+
+    /// Only the peer can open one, since this node's own datagrams would take the stale flow.
+    pub fn ask_for_new_flow(self: &Arc<Self>, state: &mut State, peer: Contact) {
+        if let Some(moved) = state.votes.recent_move(self.now()) {
+            let request = codec::encode(&Control::PleaseProbe(state.sessions.me, moved.nonce));
+            self.enqueue(state, peer, Lane::Probe, frame::CONTROL, request);
         }
     }
 
@@ -195,10 +231,14 @@ impl State {
     /// The router shows a peer's new flow under another port, since a stale one holds the real port.
     /// But two copies of a node behind one router differ only by their ports, and each must get what is meant for it.
     pub fn around_stale_flows(&self, to: Contact, now: Tick) -> Contact {
-        let may_be_stale =
-            self.votes.address_of_stale_flows(now).is_some() && !self.sessions.has_twin(&to.key, now);
-        let source = may_be_stale.then(|| self.sessions.source_of(&to.key, now)).flatten();
-        source.filter(|(addr, _)| addr.ip() == to.addr.ip()).map_or(to, |(addr, _)| Contact { addr, ..to })
+        let Some(moved) = self.votes.recent_move(now).filter(|_| !self.sessions.has_twin(&to.key, now))
+        else {
+            return to;
+        };
+        // Until the peer has heard of the move, its last datagram may have come by a stale flow.
+        let probed = moved.probed_from.get(&to.key).filter(|(_, at)| now < at + MAPPING_LIFE);
+        let source = probed.map(|(addr, _)| *addr).or_else(|| Some(self.sessions.source_of(&to.key, now)?.0));
+        source.filter(|addr| addr.ip() == to.addr.ip()).map_or(to, |addr| Contact { addr, ..to })
     }
 
     /// Whether the way to that peer crosses this node's line.

@@ -249,7 +249,8 @@ impl Shared {
             for deferred in self.open(state, received, decrypted, now) {
                 match deferred {
                     Deferred::Packet(it) => self.check_writer(state, it, now),
-                    Deferred::Control(_, Control::Probe(nonce)) => {
+                    Deferred::Control(from, Control::Probe(nonce)) => {
+                        state.votes.note_probe(from.contact, nonce, now);
                         state.probes.note(nonce, |it| it.reached.udp = true)
                     }
                     Deferred::Control(from, control) => self.obey(state, from, control),

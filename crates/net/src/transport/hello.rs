@@ -289,6 +289,7 @@ impl Shared {
                 }
                 let contact = Contact { key, addr: seed };
                 state.housemates.note_greeted(contact, self.now());
+                self.ask_for_new_flow(state, contact);
                 let seen_as = SocketAddr::new(seen, state.sessions.me.addr.port());
                 Ok((Greeting { contact, seen_as, witness: seed }, directions))
             }

@@ -269,3 +269,31 @@ async fn a_flow_from_before_a_move_does_not_undo_it() {
     let expected = [1, 2, 2, 3].map(|last| std::net::IpAddr::from([203, 0, 113, last]));
     assert_eq!([1, 2, 1, 3].map(&mut address_once_seen_at), expected);
 }
+
+/// Returns the nonce that the node awaits in its peers' probes.
+fn move_node(scene: &mut Scene) -> u64 {
+    scene.node.shared.state.lock().votes.is_open = true;
+    for last in [1, 2] {
+        let seen = codec::encode(&Control::Seen([203, 0, 113, last].into()));
+        let datagram = scene.seal_frame(frame::CONTROL, &seen);
+        scene.send(&datagram);
+    }
+    scene.node.shared.state.lock().votes.nonce_of_move().unwrap()
+}
+
+#[tokio::test]
+async fn a_datagram_by_a_stale_flow_does_not_displace_the_flow_that_was_opened_after_a_move() {
+    let mut scene = Scene::new(Authority::invite);
+    let (nonce, mut other_socket) = (move_node(&mut scene), socket());
+    let (stale, new) = (scene.socket.local_addr().unwrap(), other_socket.local_addr().unwrap());
+    let mut way_after = |control| {
+        std::mem::swap(&mut scene.socket, &mut other_socket);
+        scene.caller.offer_credential(&scene.node.contact().key, LATER);
+        let datagram = scene.seal_frame(frame::CONTROL, &codec::encode(&control));
+        scene.send(&datagram);
+        let shared = &scene.node.shared;
+        shared.state.lock().around_stale_flows(scene.caller.me, shared.now()).addr
+    };
+    let controls = [Control::Probe(!nonce), Control::Ping, Control::Probe(nonce), Control::Ping];
+    assert_eq!(controls.map(&mut way_after), [new, stale, new, new]);
+}
