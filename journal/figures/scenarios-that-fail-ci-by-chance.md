@@ -75,10 +75,10 @@ A lab now gives no node the ports of an earlier one. The test's steps, limits an
 
 ## `website-stops`
 
-**This is open, and can fail CI.** At `a81144f0`, on a quiet machine, one write through the gateway was refused at once as overdue. That was 230 ms after its cut was mended, and 20 ms after it had said that it was ready.
+**This is [mended](../bugs/a-node-was-ready-before-it-had-caught-up.md).** At `a81144f0`, on a quiet machine, one write through the gateway was refused at once as overdue. That was 230 ms after its cut was mended, and 20 ms after it had said that it was ready.
 Then four runs each of `e030977b` and `e3a77a0f` had one such failure, on the older. It had passed in the two runs of CI before.
 
-By reading, the gateway is ready before it has listed the key's members or heard their time, so the write [loses the cut's time](../bugs/a-node-was-asked-the-time-a-second-late.md). That is not traced. The mend to try is a readiness that waits for it.
+My guess was that the gateway is ready before it has listed the key's members or heard their time, so the write [loses the cut's time](../bugs/a-node-was-asked-the-time-a-second-late.md). That is true of a member, and a gateway had another cause.
 
 ## Mended earlier
 

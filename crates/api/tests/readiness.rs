@@ -18,6 +18,10 @@ struct Flags {
 }
 
 fn start(get: impl Fn(&[u8]) -> Answer + Send + 'static) -> SocketAddr {
+    start_with(false, get)
+}
+
+fn start_with(is_catching_up: bool, get: impl Fn(&[u8]) -> Answer + Send + 'static) -> SocketAddr {
     let flags = Flags::parse_from(["test", "--http", "127.0.0.1:0", "--resp", "127.0.0.1:0"]);
     let server = Server::bind(&flags.ports).unwrap();
     let addr = server.http_addr().unwrap();
@@ -27,6 +31,7 @@ fn start(get: impl Fn(&[u8]) -> Answer + Send + 'static) -> SocketAddr {
     tokio::spawn(async move {
         while let Some(command) = inbox.commands.recv().await {
             if let Command::Call(Request::Get { key }, _, reply) = command {
+                inbox.set_catching_up(is_catching_up);
                 reply.send(get(&key));
             }
         }
@@ -71,4 +76,10 @@ async fn a_node_that_sheds_load_is_ready_only_if_it_serves_some() {
         assert_eq!(status(addr, "/readyz").await, expected, "{key}");
         client.abort();
     }
+}
+
+#[tokio::test]
+async fn a_node_that_reads_but_is_catching_up_is_not_ready_for_a_balancer() {
+    let addr = start_with(true, |_| Ok(Response::Value(None)));
+    assert_eq!([status(addr, "/readyz").await, status(addr, "/readyz?local=true").await], [503, 200]);
 }

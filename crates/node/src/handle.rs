@@ -177,6 +177,10 @@ impl Inbox {
         self.board.set_ready(ready);
     }
 
+    pub fn set_catching_up(&self, is_catching_up: bool) {
+        self.board.is_catching_up.store(is_catching_up, Ordering::Relaxed);
+    }
+
     pub fn update_report(&self, update: impl FnOnce(&mut Report)) {
         self.board.update(update);
     }
@@ -302,6 +306,11 @@ impl Handle {
     /// Whether the node takes requests for any key.
     pub fn is_ready(&self) -> bool {
         self.board.is_ready()
+    }
+
+    /// Whether it has just been out of touch with the ring, and may refuse writes though it serves gets.
+    pub fn is_catching_up(&self) -> bool {
+        self.board.is_catching_up.load(Ordering::Relaxed)
     }
 
     /// For writes too. Until it has, no peer could have shown it a pause.

@@ -148,6 +148,7 @@ impl RequestTally {
 pub(crate) struct Board {
     ready: AtomicBool,
     pub has_been_ready: AtomicBool,
+    pub is_catching_up: AtomicBool,
     /// When the node last found that it may have been put back with its memory.
     pub put_back_at: std::sync::RwLock<Option<crate::Moment>>,
     pub witness_changes: std::sync::atomic::AtomicU64,
@@ -171,6 +172,7 @@ impl Board {
         Board {
             ready: false.into(),
             has_been_ready: false.into(),
+            is_catching_up: false.into(),
             put_back_at: Default::default(),
             witness_changes: Default::default(),
             dates_voided: Default::default(),

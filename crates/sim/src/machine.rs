@@ -127,6 +127,10 @@ impl Machine {
         self.process.as_ref().is_some_and(|process| process.node.is_ready())
     }
 
+    pub fn is_catching_up(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.node.is_catching_up())
+    }
+
     pub fn last_return(&self) -> Option<Time> {
         self.process.as_ref()?.node.last_return().0
     }

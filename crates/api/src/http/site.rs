@@ -84,6 +84,8 @@ pub(super) async fn readyz(
         "this node takes no requests now; `ringkeep status` says why"
     } else if !is_local && !service.readiness.reaches_a_quorum(&service.node, &service.lookout).await {
         "this node reaches no range's quorum; check its network, and run `ringkeep check` on another node"
+    } else if !is_local && service.node.is_catching_up() {
+        "this node has been out of touch with the ring, and may refuse writes; ask again in a few seconds"
     } else {
         return Ok("ready\n");
     };

@@ -62,6 +62,8 @@ pub struct Settings {
     pub tuning: Tuning,
     pub trails: TrailTuning,
     pub deadline: Duration,
+    /// How long the ports would take to read what has waited. A node trusts news of the time only that much later.
+    pub drain_time: Duration,
     pub latency: Latency,
     /// Where addresses are drawn, and how far apart they are under [`Latency::Wan`].
     pub wan: Arc<Wan>,
@@ -117,6 +119,7 @@ impl Default for Settings {
             copy_rate: Some(1_000_000),
             tuning: Tuning { bucket_records_max: 4, ..Tuning::default() },
             deadline: Duration::from_secs(10),
+            drain_time: Duration::ZERO,
             latency: Latency::Flat(20 * MS),
             wan: WAN.clone(),
             sync: MS,
@@ -321,6 +324,7 @@ impl World {
             copy_rate: settings.copy_rate,
             table_capacity: settings.table_capacity,
             deadline: settings.deadline,
+            drain_time: settings.drain_time,
             tuning: Tuning { lanes, ..settings.tuning.clone() },
             trails: settings.trails.clone(),
             requires_0_5: switch.is_some(),

@@ -254,3 +254,53 @@ fn a_stale_route_of_absent_members_refuses_no_write() -> Checked {
     assert_eq!(ring.take_watched(put).map(Result::err), Some(None));
     Ok(())
 }
+
+/// Does as `/readyz` does, every 10 ms.
+fn await_readiness(ring: &mut Ring, entry: usize) -> Checked {
+    let (mut gets, mut has_read) = (Vec::new(), false);
+    while !(has_read && ring.world.machines[entry].is_ready() && !ring.world.machines[entry].is_catching_up())
+    {
+        assert!(gets.len() < 700, "it is not ready after 7 s");
+        let get = ring.begin_get(entry, &format!("probe{}", gets.len()));
+        ring.watch(get);
+        gets.push(get);
+        ring.run_for(10 * MS)?;
+        has_read |= gets.iter().any(|it| ring.take_watched(*it).is_some_and(|it| it.is_ok()));
+    }
+    Ok(())
+}
+
+/// A gateway or a member is cut off or stopped for longer than a deadline, with gets in hand.
+#[test]
+fn a_node_that_is_back_and_ready_refuses_no_write() -> Checked {
+    for seed in 0..24 {
+        let latency = Latency::Flat([MS / 5, 40 * MS][seed as usize / 2 % 2]);
+        let drain_time = std::time::Duration::from_millis(250);
+        let settings =
+            Settings { replicas: 7, latency, drain_time, table_capacity: 100, ..Settings::default() };
+        let (mut ring, _) = ring_with(seed, 0..9, settings)?;
+        let entry = [add_gateway(&mut ring), ENTRY][seed as usize % 2];
+        ring.run_for(10 * SECOND)?;
+        if seed % 12 < 8 {
+            ring.world.cuts.push(Cut::Apart(vec![entry]));
+        } else {
+            ring.world.pause(entry);
+        }
+        for step in 0..130 + seed {
+            ring.begin_get(entry, &format!("k{step}"));
+            ring.run_for(100 * MS)?;
+        }
+        ring.world.cuts.clear();
+        ring.world.resume(entry);
+        await_readiness(&mut ring, entry)?;
+        let mut puts = Vec::new();
+        for step in 0..100 {
+            puts.push(ring.begin_write(entry, &format!("k{step}"), true));
+            ring.watch(puts[step]);
+            ring.run_for(10 * MS)?;
+        }
+        let failures = Vec::from_iter(ring.wait_for(&puts)?.into_iter().filter_map(Result::err));
+        assert_eq!(failures, [], "seed {seed}");
+    }
+    Ok(())
+}

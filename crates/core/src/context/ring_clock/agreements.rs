@@ -40,6 +40,13 @@ impl Agreements {
         self.spells.last().map_or(Duration::ZERO, |it| it.unchecked_at(time))
     }
 
+    pub fn time_since_silence(&self, time: RingTime) -> Duration {
+        match self.unchecked_at(time) > CALM_SPELL_MAX {
+            true => Duration::ZERO,
+            false => self.resumed_at.map_or(Duration::MAX, |it| between(it, time)),
+        }
+    }
+
     pub fn would_add(&self, time: RingTime) -> bool {
         self.spells.last().is_none_or(|it| between(it.began, time) >= GRAIN)
     }

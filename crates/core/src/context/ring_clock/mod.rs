@@ -513,6 +513,11 @@ impl RingClock {
         self.agreements.resumed_at.filter(|it| self.at(now).lead_over(*it) > 1000)
     }
 
+    /// The time since then, which is zero during such a spell.
+    pub fn time_since_silence(&self, now: RealTime) -> Duration {
+        self.agreements.time_since_silence(self.at(now))
+    }
+
     fn error(&self, now: RealTime) -> Option<Duration> {
         self.confirmed.map(|(at, error)| error + (now - at) / SLEW_PARTS)
     }

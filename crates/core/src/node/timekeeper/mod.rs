@@ -37,6 +37,8 @@ const MEETING_TIME: Duration = secs(10);
 /// A member that has met nobody for so long is the first of its ring to start, or is cut off.
 const STRANDED_TIME: Duration = secs(5);
 const TABLE_TIME: Duration = secs(10);
+/// In a large ring some node is always returning, so one that is back waits no longer for its table to rest.
+const MENDING_TIME: Duration = secs(5);
 const GATEWAYS_MAX: usize = 64;
 /// Telling them takes at most one of so many parts of the line.
 const TELLING_PARTS: u32 = 8;
@@ -379,6 +381,22 @@ impl Node {
     /// lose the time apart.
     pub fn last_return(&self) -> (Option<Time>, Option<RingTime>) {
         (self.ring.returned_at(), self.cx.ring_clock.resumed_at(self.cx.pace.real_now()))
+    }
+
+    /// Whether it has been out of touch so lately that a new write may lose that time, though gets are served.
+    pub fn is_catching_up(&self) -> bool {
+        let (cx, ring) = (&self.cx, &self.ring);
+        let (back_for, wait) = (cx.ring_clock.time_since_silence(cx.pace.real_now()), cx.config.drain_time);
+        let is_table_mended = || {
+            ring.is_table_filled()
+                && !ring.weather().is_cut_off()
+                && ring.returned_at().is_none_or(|at| cx.now > at + wait)
+        };
+        // No other host will ever agree with a ring on one.
+        let is_elsewhere = |peer: &Peer| !peer.shares_host(&cx.me);
+        let mut seats = self.replica.disk().slots.held(Span::ALL).flat_map(|(_, it)| &it.roster.seats);
+        (back_for <= wait || back_for < MENDING_TIME && !is_table_mended())
+            && (seats.any(is_elsewhere) || ring.successors().iter().any(is_elsewhere))
     }
 }
 
