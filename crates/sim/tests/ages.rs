@@ -293,3 +293,28 @@ fn altered_rows_and_memory_are_never_served() -> Checked {
     }
     Ok(())
 }
+
+/// The reader takes its time from the one member in reach, which has missed 30 s.
+#[test]
+fn a_reader_that_restarts_beside_a_thawed_member_counts_no_age_by_its_time() -> Checked {
+    let (mut ring, key) = vouched_ring()?;
+    let old = ring.version(READER, &key)?;
+    ring.world.cuts = vec![Cut::Apart(vec![READER, 2])];
+    ring.world.freeze(2);
+    ring.world.crash(READER);
+    assert!(ring.put(ORDERER, &key)?.is_ok());
+    ring.run_for(30 * SECOND)?;
+    ring.world.resume(2);
+    ring.world.start(READER);
+    for _ in 0..3 {
+        ring.run_for(2 * SECOND)?;
+        let answer = ring.aged_get(READER, &key, 25)?.map(|it| it.split_age().0);
+        assert!(!matches!(answer, Ok(Response::Value(Some(record))) if Some(record.version) == old));
+    }
+    ring.world.cuts.clear();
+    ring.run_for(30 * SECOND)?;
+    read(&mut ring, READER, &key, 10)?;
+    ring.run_for(5 * SECOND)?;
+    assert!(age_of(&mut ring, READER, &key, 10)?.is_some());
+    ring.finish()
+}

@@ -72,6 +72,7 @@ pub struct KeptTime {
     given_up: Option<RingTime>,
     agreements: Agreements,
     is_proven: bool,
+    is_hearsay: bool,
 }
 
 #[derive(Clone, Default)]
@@ -112,6 +113,8 @@ pub(crate) struct RingClock {
     pub retreats: Retreats,
     agreements: Agreements,
     pub missed: Duration,
+    /// When it left its own time on the word of fewer hosts than a quorum, which may all have been frozen.
+    pub hearsay_since: Option<RealTime>,
     /// How far ahead of its peers it may be, as it took their time from a slow answer.
     pub overshoot: Duration,
     /// How often this node has set it anew, put it back or broken it.
@@ -416,13 +419,14 @@ impl RingClock {
         let RingClock { seconded, voided_at, given_up, is_proven, .. } = *self;
         let (timeline, news, agreements) =
             (self.timeline.clone(), self.news.clone(), self.agreements.clone());
-        KeptTime { time: self.at(now), timeline, news, seconded, voided_at, given_up, agreements, is_proven }
+        let (time, is_hearsay) = (self.at(now), self.hearsay_since.is_some());
+        KeptTime { time, timeline, news, seconded, voided_at, given_up, agreements, is_proven, is_hearsay }
     }
 
     pub fn resume(&mut self, kept: KeptTime, now: RealTime) {
         self.offset = Some(kept.time.0.wrapping_sub(now.as_micros()));
         self.open(now);
-        self.is_inherited = true;
+        (self.is_inherited, self.hearsay_since) = (true, kept.is_hearsay.then_some(now));
         KeptTime {
             timeline: self.timeline,
             news: self.news,
