@@ -190,6 +190,8 @@ struct TcpInfo {
     unanswered_for: Duration,
     /// Whether some of what was written has yet to be sent or acknowledged, and still can be.
     is_sending: bool,
+    /// The bytes that have reached either end.
+    carried: u64,
 }
 
 #[expect(unsafe_code, reason = "no wrapper has these fields")]
@@ -200,8 +202,13 @@ fn tcp_info(stream: &TcpStream) -> TcpInfo {
     // SAFETY: the kernel writes at most `len` bytes there.
     unsafe { libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut len) };
     const CLOSED: u8 = 7;
+    let long = |at: usize| {
+        let halves = [info[at], info[at + 1]].map(u32::to_ne_bytes);
+        u64::from_ne_bytes(std::array::from_fn(|byte| halves.as_flattened()[byte]))
+    };
     TcpInfo {
         is_sending: info[0].to_ne_bytes()[0] != CLOSED && (info[6], info[36]) != (0, 0),
+        carried: long(30) + long(32),
         offered_window: info[58].into(),
         segments: info[38],
         last_segment_age: Duration::from_millis(info[13].into()),
@@ -337,6 +344,12 @@ impl Dated {
     /// Whether the kernel holds bytes that have not reached the client.
     pub fn is_sending(&self) -> bool {
         tcp_info(&self.lock().stream).is_sending
+    }
+
+    /// The bytes that have crossed the line either way, and how long ago the last did. Writes come in bursts.
+    pub fn carried(&self) -> (u64, Duration) {
+        let info = tcp_info(&self.lock().stream);
+        (info.carried, info.last_segment_age.min(info.unanswered_for))
     }
 
     /// When bytes last went either way.

@@ -33,8 +33,8 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(60);
 /// A connection that was used more recently is never closed to make room.
 const IDLE_MIN: Duration = Duration::from_secs(1);
-/// When memory is short, how long a client may take to finish a large request or to take a large reply.
-const HOARDING_MIN: Duration = Duration::from_millis(500);
+/// When memory is short, how long a client that holds some may fail to [keep pace](keeps_pace).
+pub(crate) const HOARDING_MIN: Duration = Duration::from_millis(500);
 const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(2);
 const DELIVERY_POLL: Duration = Duration::from_millis(50);
@@ -120,9 +120,29 @@ struct Connection {
     activity: Activity,
     pool: Pool,
     task: AbortHandle,
+    /// What it had carried when it was last seen to keep pace, and when.
+    stride: (u64, Instant),
+}
+
+/// Whether a client that has moved so much in [`HOARDING_MIN`] would be through with what it holds within [`PATIENCE`].
+pub(crate) fn keeps_pace(moved: u64, held: usize) -> bool {
+    u128::from(moved) * PATIENCE.as_millis() >= held as u128 * HOARDING_MIN.as_millis()
 }
 
 impl Connection {
+    /// Since when it has sat on memory, and on how much, if it may be closed for that.
+    fn hoard(&mut self) -> Option<(Instant, usize)> {
+        let debt = *self.pool.debt();
+        let since = debt.since?.max(self.activity.get().idle_since()?);
+        let (carried, still_for) = self.socket.carried();
+        if keeps_pace(carried.saturating_sub(self.stride.0), debt.bytes) {
+            self.stride = (carried, Instant::now().checked_sub(still_for).unwrap_or(since));
+        }
+        let since = since.max(self.stride.1);
+        (!debt.is_waiting && !debt.has_old_values && since.elapsed() >= HOARDING_MIN)
+            .then_some((since, debt.bytes))
+    }
+
     /// `None` unless it may be closed to make room.
     fn idleness(&self, now: Instant) -> Option<Use> {
         let state = match self.activity.get() {
@@ -223,7 +243,7 @@ impl Listener {
             if open.is_empty() {
                 marking.reset();
             }
-            open.insert(task.id(), Connection { socket, activity, pool, task });
+            open.insert(task.id(), Connection { socket, activity, pool, task, stride: (0, Instant::now()) });
         }
         drop(entrance);
         let pools = Vec::from_iter(open.into_values().map(|connection| (connection.task, connection.pool)));
@@ -262,16 +282,10 @@ impl Idlest {
 
 /// Frees `excess` bytes from those that have longest kept memory waiting on themselves. Returns how many.
 fn close_hoarders(open: &mut Open, mut excess: usize) -> u64 {
-    let hoarding = |(id, connection): (&task::Id, &Connection)| {
-        let debt = *connection.pool.debt();
-        let since = debt.since?.max(connection.activity.get().idle_since()?);
-        (!debt.is_waiting && !debt.has_old_values && since.elapsed() >= HOARDING_MIN)
-            .then_some((since, *id, debt.bytes))
-    };
-    let mut hoarders: Vec<_> = open.iter().filter_map(hoarding).collect();
+    let mut hoarders = Vec::from_iter(open.iter_mut().filter_map(|(id, it)| Some((it.hoard()?, *id))));
     hoarders.sort_unstable();
     let mut closed = 0;
-    for (_, id, bytes) in hoarders {
+    for ((_, bytes), id) in hoarders {
         if excess > 0
             && let Some(connection) = open.remove(&id)
         {
@@ -336,6 +350,30 @@ mod tests {
     use super::*;
     use crate::Args;
     use crate::credentials::Source;
+
+    #[tokio::test]
+    async fn a_connection_hoards_memory_only_if_it_moves_too_little_to_finish() {
+        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(socket.local_addr().unwrap()).unwrap();
+        let mut entrance = Entrance::new(socket, Moment::now(), PATIENCE);
+        let (stream, _, connected) = poll_fn(|cx| entrance.poll_accept(cx)).await.unwrap();
+        let (pool, opened) = (Pool::default(), Instant::now());
+        let mut lease = pool.lease();
+        assert!(lease.resize(1 << 20));
+        let mut connection = Connection {
+            socket: entrance.date(stream, connected),
+            activity: Activity(Arc::new(Mutex::new(Use::Idle(opened)))),
+            pool,
+            task: tokio::spawn(async {}).abort_handle(),
+            stride: (0, opened),
+        };
+        sleep(HOARDING_MIN).await;
+        for (len, is_hoarding) in [(100, true), (32 << 10, false)] {
+            io::Write::write_all(&mut client, &vec![0; len]).unwrap();
+            connection.socket.read_exact(&mut vec![0; len]).await.unwrap();
+            assert_eq!(connection.hoard().is_some(), is_hoarding);
+        }
+    }
 
     /// The margin is so wide that no routine mark falls within the test.
     #[tokio::test]

@@ -127,9 +127,10 @@ impl Lease {
             && self.resize_within(bytes, SPARE_BYTES)
     }
 
-    /// Like [`Lease::resize`], for bytes that another lease has covered until now.
+    /// Like [`Lease::resize`], for bytes that another lease has covered until now. It never fails a borrower with old values.
     pub fn take_over(&mut self, bytes: usize) -> bool {
-        self.resize_within(bytes, POOL_BYTES)
+        let lent_max = if self.pool.debt().has_old_values { usize::MAX } else { POOL_BYTES };
+        self.resize_within(bytes, lent_max)
     }
 
     /// Like [`Lease::resize_in_turn`], if that needs no wait.

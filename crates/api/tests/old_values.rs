@@ -61,6 +61,34 @@ async fn a_pipeline_that_is_read_late_deletes_only_what_it_returns() {
     assert_eq!(exchange(ports.resp, format!("DEL{keys}\r\n")).await, format!(":{}\r\n", KEYS - returned));
 }
 
+/// A stuck get holds all the replies back, so the long values of the swaps that fail fill the memory.
+#[tokio::test]
+async fn swaps_that_fail_take_no_room_from_values_that_others_destroy() {
+    const KEYS: usize = 300;
+    let (ports, short) = (start(&[]), "x".repeat(2500));
+    let long = bytes::Bytes::from(vec![b'y'; 1 << 20]);
+    let mut commands = String::from("GET stuck\r\n");
+    for n in 0..KEYS {
+        ports.archive.lock().unwrap().put(format!("long{n}"), long.clone());
+        ports.archive.lock().unwrap().put(format!("k{n}"), short.clone());
+        commands += &format!("SET long{n} v NX GET\r\nGETDEL k{n}\r\n");
+    }
+    let mut stream = TcpStream::connect(ports.resp).await.unwrap();
+    // Short replies open the connection's window.
+    let misses: String = (0..200).map(|n| format!("GET none{n}\r\n")).collect();
+    stream.write_all(misses.as_bytes()).await.unwrap();
+    stream.read_exact(&mut [0; 200 * 5]).await.unwrap();
+    stream.write_all(commands.as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).await.unwrap();
+    assert_eq!(replies.matches("-UNKNOWN").count(), 0);
+    let (returned, keys) = (replies.matches("x\r\n").count(), (0..KEYS).map(|n| format!(" k{n}")));
+    assert!(returned > 0);
+    let left = exchange(ports.resp, format!("DEL{}\r\n", String::from_iter(keys))).await;
+    assert_eq!(left, format!(":{}\r\n", KEYS - returned));
+}
+
 #[tokio::test]
 async fn a_long_value_that_is_put_after_the_read_is_returned() {
     let (ports, long) = (start(&[]), "x".repeat(5000));

@@ -47,7 +47,7 @@ const FIELD_BYTES: usize = 128;
 const FIELDS_MAX: usize = 100;
 /// Bodies are taken as they come, so a wide window holds no memory.
 const WINDOW_BYTES: u32 = 4 << 20;
-const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+const LOOK_INTERVAL: Duration = crate::listener::HOARDING_MIN;
 
 pub(super) async fn serve(
     port: &Port,

@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::listener::PATIENCE;
+use crate::listener::{PATIENCE, keeps_pace};
 
-/// When memory is short, a client must take this much between two looks.
-const STRAINED_BYTES_MIN: usize = 256 << 10;
+/// Closing a connection with less than this unsent is not worth it.
+const HOARD_BYTES_MIN: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Ledger {
@@ -59,7 +59,7 @@ impl Backlog {
         self.stalled_for =
             if waited > 0 && taken == 0 { self.stalled_for + interval } else { Duration::ZERO };
         self.stalled_for >= PATIENCE
-            || is_memory_short && taken < STRAINED_BYTES_MIN && waited > STRAINED_BYTES_MIN
+            || is_memory_short && waited > HOARD_BYTES_MIN && !keeps_pace(taken as u64, waited)
     }
 }
 

@@ -6,7 +6,9 @@ use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ringkeep_core::{Answer, Condition, Failure, Request, VALUE_LEN_MAX};
+use ringkeep_core::{
+    Answer, Condition, Failure, Request, Response, SHORT_VALUE_LEN_MAX, VALUE_LEN_MAX, Written,
+};
 use ringkeep_node::Moment;
 
 use super::gathering::Gathering;
@@ -109,7 +111,7 @@ impl Pipeline {
             && self.held_bytes < HELD_BYTES_MAX
             && self.sequencer.has_room()
             && !self.slots.back().is_some_and(|slot| matches!(slot.progress, Progress::Alone(_)))
-            && self.lease.resize(self.held_bytes + 4 * BOOKKEEPING_BYTES)
+            && self.lease.resize(self.held_bytes + 4 * BOOKKEEPING_BYTES + SHORT_VALUE_LEN_MAX)
     }
 
     /// A read that is late undoes nothing, so its time starts now. But waiting behind stuck commands earns it none.
@@ -141,10 +143,12 @@ impl Pipeline {
             }
             Plan::Scan(scan) => (Progress::Alone(scan.run(self.service.clone(), deadline).boxed()), 0),
             Plan::Keys(shape, actions) => {
-                let bytes =
-                    actions.iter().map(cost).sum::<usize>() + question.as_ref().map_or(0, Question::held_len);
+                let reserved = room_for_old_value(shape);
+                let bytes = actions.iter().map(cost).sum::<usize>()
+                    + question.as_ref().map_or(reserved, Question::held_len);
                 // With one key, nearly all of that has been leased as input.
-                let lease = if actions.len() == 1 { Lease::take_over } else { Lease::resize };
+                let lease =
+                    if actions.len() == 1 && reserved == 0 { Lease::take_over } else { Lease::resize };
                 if !lease(&mut self.lease, self.held_bytes + bytes) {
                     actions.iter().for_each(|it| self.service.metrics.count_refused(it.operation(), 1));
                     return self.push(Plan::Reply(Failure::Overloaded.into()), dialect, permit, arrived);
@@ -198,8 +202,10 @@ impl Pipeline {
             moved = true;
             let slot = &mut self.slots[(number - self.first) as usize];
             let Progress::Gathering(gathering) = &mut slot.progress else { continue };
-            slot.bytes -= BOOKKEEPING_BYTES - ANSWERED_BYTES;
-            self.held_bytes -= BOOKKEEPING_BYTES - ANSWERED_BYTES;
+            let freed = BOOKKEEPING_BYTES - ANSWERED_BYTES + room_for_old_value(gathering.shape);
+            slot.bytes -= freed;
+            self.held_bytes -= freed;
+            let wrote = matches!(answer, Ok(Response::Written(Written { applied: true, .. })));
             let mut part = gathering.part(stint.check(answer));
             let len = match &part {
                 Ok(Reply::Bulk(value)) => Some(value.len()),
@@ -207,8 +213,7 @@ impl Pipeline {
                 _ => None,
             };
             if let Some(len) = len {
-                // A write's reply can't be read again, and must not be lost lightly.
-                let wrote = gathering.shape == Shape::Previous;
+                // A value that a write has destroyed can't be read again. Room for it was held before the write.
                 let lease = if wrote { Lease::take_over } else { Lease::resize };
                 if lease(&mut self.lease, self.held_bytes + len) {
                     self.held_bytes += len;
@@ -220,7 +225,7 @@ impl Pipeline {
                 } else {
                     gathering.note_no_room(slot.bytes + len);
                     self.sequencer.abandon(number);
-                    part = Err(if wrote { Failure::OutcomeUnknown } else { Failure::Overloaded });
+                    part = Err(Failure::Overloaded);
                 }
             }
             if let Ok(part) = &part {
@@ -283,6 +288,11 @@ async fn get_in_turn(service: Arc<Service>, mut lease: Lease, get: Request, arri
         return Shape::Value.part(answer).unwrap_or_else(Reply::from);
     }
     Failure::Overloaded.into()
+}
+
+/// A [swap](crate::swap) finds room for a long one itself.
+fn room_for_old_value(shape: Shape) -> usize {
+    if shape == Shape::Previous { SHORT_VALUE_LEN_MAX } else { 0 }
 }
 
 fn cost(action: &Action) -> usize {
