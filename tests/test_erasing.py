@@ -304,7 +304,7 @@ def recover_without_node_1(lab: Lab) -> Node:
     lab.add()
 
     def has_recovered() -> bool:
-        command(node, "recover", f"--data={lab.founder}", "--yes", "--most-are-gone")
+        command(node, "recover", f"--data={lab.founder}", "--yes", "--gone=all")
         return is_sound(node, 3)
 
     wait_for(has_recovered, "the recovery")

@@ -121,7 +121,7 @@ def test_a_recovery_fills_no_disk_that_has_room_for_its_records(tmp_path: Path, 
     for _ in range(2):
         lab.add()
     wait_for(lambda: node.http("GET", "/v1/check").json["nodes"] == 3, "the newcomers")
-    recover = [RINGKEEP, "recover", "--yes", "--most-are-gone", f"--data={lab.founder}", f"--node={node.url}"]
+    recover = [RINGKEEP, "recover", "--yes", "--gone=all", f"--data={lab.founder}", f"--node={node.url}"]
     with running(recover, tmp_path / "recover.log") as recovery:
         while recovery.poll() is None:
             with the_bug():

@@ -1,4 +1,4 @@
-"""`recover` refuses where the node that it asks can't see enough."""
+"""`recover` refuses where a range may still be served, or the node that it asks can't see enough."""
 
 import json
 import subprocess
@@ -9,18 +9,36 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 from harness import RINGKEEP, Node, wait_for
-from known_issue import known_issue, the_bug
 from lab import Lab, cut
 
 
-def recover(lab: Lab, url: str) -> subprocess.CompletedProcess[bytes]:
-    line = [str(RINGKEEP), "recover", f"--data={lab.founder}", f"--node={url}", "--yes"]
+def recover(lab: Lab, url: str, *flags: str) -> subprocess.CompletedProcess[bytes]:
+    line = [str(RINGKEEP), "recover", f"--data={lab.founder}", f"--node={url}", "--yes", *flags]
     return subprocess.run(line, check=False, capture_output=True, timeout=120)
 
 
-def assert_is_refused(lab: Lab, node: Node) -> None:
-    ran = recover(lab, node.url)
-    assert (ran.returncode, b"smaller side of a cut" in ran.stderr) == (2, True), ran
+def assert_is_refused(lab: Lab, node: Node, *flags: str) -> None:
+    ran = recover(lab, node.url, *flags)
+    assert (ran.returncode, b"behind a cut may still serve" in ran.stderr) == (2, True), ran
+
+
+def test_members_that_are_only_cut_off_from_the_larger_side_keep_their_range(lab: Lab) -> None:
+    nodes = sorted(lab.form(5), key=lambda node: str(node.http("GET", "/v1/status").json["id"]))
+    ids = [node.http("GET", "/v1/status").json["id"][:8] for node in nodes]
+    # Two neighbours are a quorum of two ranges.
+    cut(lab, nodes[:2], nodes[2:])
+
+    def has_lost_ranges() -> bool:
+        check = nodes[2].http("GET", "/v1/check").json
+        return check.get("nodes") == 3 and len(check["no_quorum"]) == 2
+
+    wait_for(has_lost_ranges, "the larger side to see the cut", 30)
+    assert_is_refused(lab, nodes[2])
+    assert_is_refused(lab, nodes[2], f"--gone={ids[0]}")
+    for node in nodes[:2]:
+        lab.processes[lab.nodes.index(node)].kill()
+    ran = recover(lab, nodes[2].url, f"--gone={ids[0]},{ids[1]}", "--doubtful=keep")
+    assert ran.returncode == 0, ran
 
 
 def test_a_cut_off_third_is_refused_a_recovery(tmp_path: Path) -> None:
@@ -49,7 +67,6 @@ def test_a_cut_off_node_is_refused_a_recovery_beside_newcomers(lab: Lab) -> None
     assert_is_refused(lab, node)
 
 
-@known_issue
 def test_newcomers_make_no_side_the_larger(lab: Lab) -> None:
     node = lab.form(5)[0]
     ids = [int(it.http("GET", "/v1/status").json["id"], 16) for it in lab.nodes]
@@ -59,8 +76,7 @@ def test_newcomers_make_no_side_the_larger(lab: Lab) -> None:
     lab.add()
     lab.add()
     wait_for(lambda: node.http("GET", "/v1/check").json.get("nodes") == 4, "the newcomers")
-    with the_bug():
-        assert_is_refused(lab, node)
+    assert_is_refused(lab, node)
 
 
 def test_an_old_nodes_walk_is_refused_a_recovery(lab: Lab) -> None:

@@ -1,5 +1,7 @@
 # A cut-off third could recover, and so could an old node's walk
 
+> Superseded by [A recovery needs word of who is gone](../decisions/a-recovery-needs-word-of-who-is-gone.md), as to the rule.
+
 **Found by** reading the first mends of recovery. Both were then shown on real processes, the second with a stand-in for the old node.
 
 | how it showed | cause | fix |

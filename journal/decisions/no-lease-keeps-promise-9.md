@@ -1,5 +1,7 @@
 # No lease keeps promise 9
 
+> Superseded by [A recovery needs word of who is gone](a-recovery-needs-word-of-who-is-gone.md), as to its verdicts.
+
 **Problem.** After a recovery, a quorum of the range's old members behind a cut serves old records, and acknowledges writes that the ring will lack. A second reading [described a council's lease](a-lease-would-stop-old-members.md) that would end it.
 This is the model of that lease, and what it would cost. **It is not built, and the known issue stays.**
 

@@ -1,5 +1,7 @@
 # Only the larger side recovers unasked
 
+> Superseded by [A recovery needs word of who is gone](a-recovery-needs-word-of-who-is-gone.md).
+
 [A third of a ring could recover it behind a cut](../bugs/a-cut-off-third-could-recover.md). [The first rule](a-recovery-reads-caches.md#a-node-that-sees-a-sliver-of-the-ring) spared the guide's own case, three survivors of seven.
 But those three see just what they would behind a cut, so no rule can pass the one and refuse the other. The rule is now to refuse unless this side is plainly the larger.
 

@@ -141,7 +141,7 @@ fn advice(lost: &[LostRange]) -> String {
         ),
         (
             !lost.iter().all(is_intact),
-            "Only if the missing copies are gone for good, run `ringkeep recover`.",
+            "Only if the missing copies are gone for good, run `ringkeep recover` and name their nodes with --gone.",
         ),
     ];
     steps.into_iter().filter_map(|(applies, step)| applies.then_some(step)).collect::<Vec<_>>().join(" ")

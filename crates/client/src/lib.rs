@@ -86,8 +86,8 @@ It can't be undone, and reaches no export or backup. A deleted value leaves the 
     Leave(Call<leave::Args>),
     /// Rebuild ranges that have lost their quorum for good; this may lose writes
     #[command(after_help = "Examples:
-  ringkeep check                         # first see who the ranges wait for
-  ringkeep recover --data ./founder      # the folder that holds the authority key")]
+  ringkeep check      # first see who the ranges wait for, and ask their owners
+  ringkeep recover --data ./founder --gone 1a2b3c4d,5e6f7a8b")]
     Recover(Call<recover::Args>),
     /// Load records from JSON Lines, CSV or TSV, plain or compressed
     #[command(after_help = "Examples:

@@ -39,10 +39,6 @@ pub struct Check {
     pub ranges_refusing_writes: u64,
     /// Nodes that others spoke of, and that didn't answer.
     pub unreachable: Vec<Peer>,
-    /// How many more are known to have gone without a leave, however long ago, and not to have been shut out.
-    /// Null until the ring requires 0.5.1, as earlier releases kept no record of them.
-    #[serde(default)]
-    pub others_away: Option<u64>,
     /// Revoked nodes that are still in the ring, or in some range's roster.
     pub revoked: Vec<Peer>,
     /// The invitations that the ring's nodes joined with.

@@ -29,6 +29,7 @@ pub mod pauses;
 pub mod postmarks;
 pub mod recovery;
 pub mod reseating;
+pub mod rivals;
 pub mod serials;
 pub mod strangers;
 pub mod tidings;

@@ -71,13 +71,6 @@ fn count_invitations(walk: &Walk) -> Vec<InvitationUse> {
     uses.into_iter().map(|(id, nodes)| InvitationUse { id: id.cloned(), nodes }).collect()
 }
 
-fn count_others_away(walk: &Walk) -> Option<u64> {
-    let required =
-        walk.seen.values().filter_map(|seen| seen.status.vitals.as_ref()?.host.oldest_fellow).max();
-    let away = walk.gone.iter().filter(|(id, it)| !it.has_left() && !walk.named.contains_key(id));
-    (required >= Some(ringkeep_core::Release::SWITCH_0_5_1)).then(|| away.count() as u64)
-}
-
 fn list_altered(walk: &Walk) -> Vec<json::Altered> {
     let statuses = walk.seen.values().map(|seen| &seen.status).filter(|status| status.altered > 0);
     statuses.map(|status| json::Altered { node: (&status.me).into(), records: status.altered }).collect()
@@ -94,7 +87,6 @@ pub(super) fn judge(walk: &Walk) -> Check {
         hosts: count_hosts(ring.iter().copied()) as u64,
         replicas: walk.seen.values().map(|seen| seen.status.replicas).max().unwrap_or(0),
         unreachable: json::Peer::list(silent),
-        others_away: count_others_away(walk),
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),
         invitations: count_invitations(walk),
         worst_losses: worst_losses(&ring, &census),

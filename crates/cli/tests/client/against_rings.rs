@@ -122,15 +122,11 @@ fn recover_rebuilds_what_check_says_has_no_quorum() {
             .spawn(|| shell.run("check --quorum-only").exits(4).says("at least 200 records").says("partial"));
         scope.spawn(|| shell.run("export --retry-for 0").exits(2).says("not complete"));
         scope.spawn(|| {
-            shell
-                .run("recover --data node0 --most-are-gone")
-                .exits(2)
-                .says("are lost")
-                .says("nothing was changed")
+            shell.run("recover --data node0 --gone=all").exits(2).says("are lost").says("nothing was changed")
         });
-        scope.spawn(|| shell.run("recover --data stranger --yes --most-are-gone").exits(2).says("authority"));
+        scope.spawn(|| shell.run("recover --data stranger --yes --gone=all").exits(2).says("authority"));
     });
-    shell.run("recover --data node0 --yes --most-are-gone").exits(0).says("Recovered");
+    shell.run("recover --data node0 --yes --gone=all").exits(0).says("Recovered");
     ring.settle();
     assert_eq!(sorted(&shell.run("export").exits(0).text()), sorted(&input));
 }
@@ -209,6 +205,6 @@ fn recover_that_loses_its_node_after_an_order_says_that_ranges_may_have_changed(
             false => relays::ask(&node, request),
         }
     });
-    let ran = ring.shell.run(&format!("recover --data node0 --yes --most-are-gone --node http://{proxy}"));
+    let ran = ring.shell.run(&format!("recover --data node0 --yes --gone=all --node http://{proxy}"));
     ran.exits(3).says("may have been recovered");
 }

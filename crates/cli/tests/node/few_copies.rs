@@ -142,7 +142,7 @@ fn the_last_node_of_a_stored_ring_is_a_lone_node_that_can_be_recovered() {
     std::fs::remove_dir_all(place.path("node0/store")).unwrap();
     let _emptied = place.node(0);
     place.until("it is up", || place.status(0).is_some());
-    place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
+    place.ok(&format!("recover --data node0 --yes --gone=all {}", place.at(0)));
     place.ok(&format!("put key2 taken {}", place.at(0)));
 }
 

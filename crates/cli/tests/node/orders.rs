@@ -135,7 +135,7 @@ fn stated_limit_two_keys_that_recover_the_two_sides_of_a_cut_do_not_split_the_ri
         let (signer, rival) =
             (format!("--data {key} {}", place.at(node)), place.ok(&format!("authority id --data {rival}")));
         place.until("its side has stored the retirement", || {
-            place.run(&format!("recover --yes --most-are-gone {signer}"));
+            place.run(&format!("recover --yes --gone=all {signer}"));
             place.run(&format!("authority retire {} --now {signer}", rival.trim())).status.success()
         });
     }

@@ -27,7 +27,7 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
 
     let lost = check(&place).unwrap().no_quorum;
     place.ok(&format!(
-        "recover --data node0 --range {}..{} --yes --most-are-gone {at}",
+        "recover --data node0 --range {}..{} --yes --gone=all {at}",
         lost[0].start, lost[0].end
     ));
     let left = check(&place).unwrap().no_quorum;
@@ -35,7 +35,7 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
     for (left, lost) in left.iter().zip(&lost[1..]) {
         assert_eq!((left.start, left.end, &left.survivors), (lost.start, lost.end, &lost.survivors));
     }
-    place.ok(&format!("recover --data node0 --yes --most-are-gone {at}"));
+    place.ok(&format!("recover --data node0 --yes --gone=all {at}"));
     place.settle([0, 3, 4]);
     place.ok(&format!("delete key7 {at}"));
 
@@ -69,9 +69,9 @@ fn recover_refuses_through_a_node_that_reaches_few_of_the_ring() {
     // All stop before any range can move.
     ring[3..].iter().for_each(|node| signal(node.pid(), Signal::STOP));
     ring.truncate(3);
-    place.fails(&format!("recover --data node0 --yes {at}"), "smaller side of a cut");
+    place.fails(&format!("recover --data node0 --yes {at}"), "behind a cut may still serve");
     assert_eq!(check(&place).unwrap().healthy_ranges, 0);
-    place.ok(&format!("recover --data node0 --yes --most-are-gone {at}"));
+    place.ok(&format!("recover --data node0 --yes --gone=all {at}"));
     assert_eq!(place.records(0), records);
 }
 
@@ -89,7 +89,7 @@ fn an_undo_file_from_before_a_recovery_revives_nothing_and_a_new_one_does() {
     ring.truncate(1);
     ring.extend([3, 4].map(|node| place.node(node)));
     place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
-    place.ok(&format!("recover --data node0 --yes --most-are-gone {at}"));
+    place.ok(&format!("recover --data node0 --yes --gone=all {at}"));
     place.settle([0, 3, 4]);
 
     assert_eq!(place.run(&format!("import undo {at}")).status.code(), Some(4));
@@ -128,7 +128,7 @@ impl Recovered {
         }
         ring.extend([3, 4].map(|node| place.node(node)));
         place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
-        place.ok(&format!("recover --data node0 --yes --most-are-gone {}", place.at(0)));
+        place.ok(&format!("recover --data node0 --yes --gone=all {}", place.at(0)));
         Recovered { place, ring, away, paused }
     }
 
@@ -211,7 +211,7 @@ fn the_only_node_of_a_ring_is_recovered_from_what_its_damaged_store_still_yields
     place.until("its range is lost", || check(&place).is_some_and(|check| !check.no_quorum.is_empty()));
     assert_eq!(place.run(&format!("get key1 {}", place.at(0))).status.code(), Some(2));
 
-    place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
+    place.ok(&format!("recover --data node0 --yes --gone=all {}", place.at(0)));
     place.settle([0]);
     let salvaged = place.records(0);
     assert!(salvaged.len() > 900 && salvaged.iter().all(|record| records.contains(record)));
@@ -240,13 +240,13 @@ fn keys_that_a_damaged_disk_may_have_seen_deleted_are_named_and_can_be_set_aside
     let mut ring = [0, 1, 2].map(|node| place.node(node));
     place.until("all are back", || check(&place).is_some_and(|check| check.nodes == 3));
 
-    let asked = place.run(&format!("recover --data node0 --yes {at}"));
+    let asked = place.run(&format!("recover --data node0 --yes --gone=all {at}"));
     let said = String::from_utf8_lossy(&asked.stdout);
     assert_eq!(asked.status.code(), Some(4), "{said}");
     assert!(said.contains("in doubt: \"withdrawn\"") && said.contains("about 1 had been deleted"), "{said}");
     assert_eq!(place.http_status(0, "/v1/keys/withdrawn"), 503);
 
-    place.ok(&format!("recover --data node0 --yes --doubtful set-aside {at}"));
+    place.ok(&format!("recover --data node0 --yes --gone=all --doubtful set-aside {at}"));
     place.settle(0..3);
     assert_eq!(place.http_status(0, "/v1/keys/withdrawn"), 404);
     let served = place.records(0);
@@ -273,7 +273,7 @@ fn a_key_whose_deletion_was_lost_with_the_end_of_a_journal_is_named() {
         ring.push(place.node(0));
         place.until("its range is lost", || check(&place).is_some_and(|check| !check.no_quorum.is_empty()));
     }
-    let asked = place.run(&format!("recover --data node0 --yes {at}"));
+    let asked = place.run(&format!("recover --data node0 --yes --gone=all {at}"));
     let said = String::from_utf8_lossy(&asked.stdout);
     assert!(asked.status.code() == Some(4) && said.contains("in doubt: \"withdrawn\""), "{said}");
 }
@@ -308,7 +308,7 @@ fn after_a_power_cut_the_ranges_with_an_intact_majority_are_explained_and_recove
 
     assert_eq!(place.run(&format!("recover --intact --data node0 --yes {at}")).status.code(), Some(4));
     assert_eq!(risks(), [harmed, harmed]);
-    place.ok(&format!("recover --data node0 --yes {at}"));
+    place.ok(&format!("recover --data node0 --yes --gone=all {at}"));
     place.settle(0..4);
 }
 
@@ -321,7 +321,7 @@ fn recover_does_not_do_without_a_copy_that_it_listed() {
     let _newcomers = [3, 4, 5].map(|node| place.node(node));
     place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 4));
     let mut command =
-        place.spawn(&format!("recover --data node0 --yes --most-are-gone {}", place.at(3)), "recover");
+        place.spawn(&format!("recover --data node0 --yes --gone=all {}", place.at(3)), "recover");
     place.until("the copy is listed", || place.read("recover.log").contains("Recovery keeps"));
     ring.pop();
     // Long enough to have started the ranges empty.
@@ -346,7 +346,7 @@ fn a_recovery_on_two_hosts_changes_nothing_and_asks_for_a_third() {
     assert!(told.contains("no intact majority") && !told.contains("Add nodes"), "{told}");
     let _third = place.node(5);
     place.until("it has joined", || check(&place).is_some_and(|check| check.nodes == 3));
-    place.ok(&format!("{recover} --most-are-gone"));
+    place.ok(&format!("{recover} --gone=all"));
     place.settle([0, 1, 5]);
     assert_eq!(place.records(5), records);
 }
@@ -379,7 +379,7 @@ fn the_command_outlasts_its_orders_when_the_quorum_comes_back() {
     let _newcomers = [3, 4].map(|node| place.node(node));
     place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
     let mut command =
-        place.spawn(&format!("recover --data node0 --yes --most-are-gone {}", place.at(3)), "recover");
+        place.spawn(&format!("recover --data node0 --yes --gone=all {}", place.at(3)), "recover");
     place.until("it has an order", || place.status(0).is_some_and(|it| !it.recovering.is_empty()));
     signal(ring[0].pid(), Signal::STOP);
     ring[1..].iter().for_each(|node| signal(node.pid(), Signal::CONT));
@@ -401,7 +401,7 @@ fn the_command_does_not_wait_for_an_agent_that_has_left_after_its_work() {
     place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 4));
     assert_eq!(place.send(0, "POST /v1/leave", ""), 202);
     let began = std::time::Instant::now();
-    place.ok(&format!("recover --data node0 --yes --most-are-gone {}", place.at(3)));
+    place.ok(&format!("recover --data node0 --yes --gone=all {}", place.at(3)));
     assert!(began.elapsed() < ringkeep_core::RecoveryOrder::SILENCE_MAX);
     assert!(ring[0].wait().success());
 }
@@ -417,6 +417,6 @@ fn a_damaged_node_whose_peers_are_all_gone_is_recovered_with_the_newcomers_that_
     std::fs::remove_file(place.path("node0/store/witness")).unwrap();
     let _ring = [0, 3, 4].map(|node| place.node(node));
     place.until("they are one ring", || check(&place).is_some_and(|check| check.nodes == 3));
-    place.ok(&format!("recover --data node0 --yes --most-are-gone --doubtful keep {}", place.at(3)));
+    place.ok(&format!("recover --data node0 --yes --gone=all --doubtful keep {}", place.at(3)));
     assert_eq!(place.records(3), records);
 }

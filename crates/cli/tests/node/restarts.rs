@@ -79,7 +79,7 @@ fn is_earlier_store_kept(is_recovered_before: bool, is_recovered: bool) -> bool 
             place.until("they have met", || {
                 (0..3).all(|node| place.status(node).is_some_and(|it| it.successors.len() >= 2))
             });
-            place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
+            place.ok(&format!("recover --data node0 --yes --gone=all {}", place.at(0)));
         }
         place.settle(0..3);
     };

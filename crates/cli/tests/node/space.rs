@@ -68,7 +68,7 @@ fn a_node_that_lacks_room_to_set_records_aside_is_not_told_to_leave() {
         serde_json::from_str(&check())
             .is_ok_and(|check: Check| check.nodes == 3 && check.no_quorum.len() == 3)
     });
-    place.ok(&format!("recover --data node0 --yes --most-are-gone {}", place.at(0)));
+    place.ok(&format!("recover --data node0 --yes --gone=all {}", place.at(0)));
     place.settle([0, 3, 4]);
     let ballast = File::create(place.path("node1/ballast")).unwrap();
     rustix::fs::fallocate(ballast, rustix::fs::FallocateFlags::empty(), 0, 250 << 20).unwrap();

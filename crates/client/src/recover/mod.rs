@@ -1,7 +1,7 @@
 //! `recover`: the operator's way out when ranges have lost their quorum for good.
 
+mod gone;
 mod outstanding;
-mod reach;
 
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -15,6 +15,7 @@ use ringkeep_json::{Blob, Bounds, Check, Doubts, LostRange, Recover, RingId};
 use ringkeep_net::Authority;
 use serde_json::json;
 
+use self::gone::Gone;
 use self::outstanding::Outstanding;
 use crate::Exit;
 use crate::check::{awaits_upgrade, describe_lost, is_intact, walk};
@@ -48,9 +49,9 @@ pub struct Args {
     /// Don't ask first
     #[arg(long)]
     yes: bool,
-    /// Go ahead though half of the ring or more doesn't answer. Check first that it is not this node's network that is down
-    #[arg(long, conflicts_with = "intact")]
-    most_are_gone: bool,
+    /// The missing members, which you know to be off for good and not behind a cut; or `all`, for every node that doesn't answer
+    #[arg(long, value_name = "NODE_ID,...", value_delimiter = ',', conflicts_with = "intact")]
+    gone: Vec<Gone>,
     /// What to do with keys that only a cache has, or that a damaged disk may have seen deleted [default: name them, and leave their ranges alone]
     #[arg(long, value_name = "CHOICE", conflicts_with = "intact")]
     doubtful: Option<Choice>,
@@ -113,11 +114,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         date(&agreed, &check)?;
         tasks.push(Task { range, agreed, is_over: false });
     }
-    if !args.most_are_gone && !tasks.iter().all(|task| is_intact(task.range)) {
-        reach::ensure_enough(&check)?;
-    }
     if !tasks.is_empty() {
         warning(&tasks).iter().for_each(|line| note(line));
+        if !tasks.iter().all(|task| is_intact(task.range)) {
+            gone::ensure_vouched(&check, &args.gone)?;
+        }
         if !args.yes {
             confirm()?;
         }

@@ -86,14 +86,17 @@ pub fn recover(trial: &mut Trial) -> Result<()> {
     })?;
 
     let [authority, keyless] = [0, 1].map(|node| trial.spec(node).data.display().to_string());
-    let refusals =
-        [("with no key", &["--data", &keyless, "--yes"][..]), ("unasked", &["--data", &authority])];
+    let refusals = [
+        ("with no key", &["--data", &keyless, "--yes", "--gone=all"][..]),
+        ("unasked", &["--data", &authority, "--gone=all"]),
+        ("while its members serve behind the cut", &["--data", &authority, "--yes"]),
+    ];
     for (how, args) in refusals {
         ensure!(!trial.command(via, &[&["recover"], args].concat())?.status.success(), "recovered {how}");
         ensure_named_as_lost(trial, via, &missing_ids)?;
     }
     trial.fault("recover");
-    let output = trial.command(via, &["recover", "--data", &authority, "--yes"])?;
+    let output = trial.command(via, &["recover", "--data", &authority, "--yes", "--gone=all"])?;
     let said = String::from_utf8_lossy(&output.stderr);
     ensure!(
         output.status.success() && said.contains("lost"),
@@ -142,7 +145,7 @@ pub fn revoked_behind_a_cut(trial: &mut Trial) -> Result<()> {
         ensure_named_as_lost(trial, via, &[ids[0].clone(), ids[1].clone()])
     })?;
     trial.fault("recover, and revoke");
-    upgrade::order(trial, via, &["recover", "--data", &authority, "--yes"], None)?;
+    upgrade::order(trial, via, &["recover", "--data", &authority, "--yes", "--gone=all"], None)?;
     for id in &ids {
         upgrade::order(trial, via, &["revoke", "node", id, "--now", "--unseen", "--data", &authority], None)?;
     }
@@ -194,7 +197,7 @@ pub fn told_by_a_gateway(trial: &mut Trial) -> Result<()> {
         ensure_named_as_lost(trial, via, &ids)
     })?;
     trial.fault("recover");
-    let output = trial.command(via, &["recover", "--data", &authority, "--yes"])?;
+    let output = trial.command(via, &["recover", "--data", &authority, "--yes", "--gone=all"])?;
     ensure!(output.status.success(), "`recover` ended with {output:?}");
     ensure!(call(trial, via, "PUT", b"new")?.0 < 300, "the recovered range took no write");
     ensure!(call(trial, owner, "GET", b"")?.0 == 404, "the old members don't serve behind the cut");
