@@ -12,7 +12,6 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, Node, wait_for
-from known_issue import known_issue, the_bug
 from lab import Lab
 
 GOOD, BAD = b"price=100;", b"price=900;"
@@ -101,7 +100,6 @@ def test_a_long_value_that_changes_while_its_client_is_slow_is_not_sent_whole(la
     assert value.replace(GOOD, BAD) not in read_all(connection)
 
 
-@known_issue
 def test_a_short_value_that_changes_while_its_client_is_slow_is_not_sent(lab: Lab) -> None:
     node, gateway = lab.form(3)[0], add_gateway(lab)
     assert node.http("PUT", "/v1/keys/k", GOOD.ljust(60_000, b".")).status == 201
@@ -109,9 +107,7 @@ def test_a_short_value_that_changes_while_its_client_is_slow_is_not_sent(lab: La
     assert connection.recv(1, socket.MSG_PEEK) == b"$"
     time.sleep(1)
     assert alter(lab.processes[3].pid)
-    received = read_all(connection)
-    with the_bug():
-        assert BAD not in received
+    assert BAD not in read_all(connection)
 
 
 def frame(kind: int, flags: int, stream: int, payload: bytes) -> bytes:
@@ -120,11 +116,11 @@ def frame(kind: int, flags: int, stream: int, payload: bytes) -> bytes:
 
 
 def read_stream(connection: socket.socket) -> bytes:
-    """Opens the windows of HTTP/2, and gives the first stream's data until it ends or is reset."""
+    """Opens the windows of HTTP/2, and gives the first stream's data until it ends or is broken off."""
     connection.sendall(b"".join(frame(WINDOW_UPDATE, 0, stream, (2 * MIB).to_bytes(4)) for stream in (0, 1)))
     data = b""
-    with connection, connection.makefile("rb") as frames:
-        while (head := frames.read(9))[3] != RESET:
+    with connection, connection.makefile("rb") as frames, suppress(ConnectionResetError):
+        while len(head := frames.read(9)) == 9 and head[3] != RESET:
             payload = frames.read(int.from_bytes(head[:3]))
             data += payload if head[3] == DATA else b""
             if head[3] == DATA and head[4] & END_STREAM:
@@ -132,18 +128,20 @@ def read_stream(connection: socket.socket) -> bytes:
     return data
 
 
+@pytest.mark.parametrize("length", [60_000, MIB])
 @pytest.mark.parametrize("version", [1, 2])
-def test_a_long_value_that_changes_is_not_sent_whole_over_http(lab: Lab, version: int) -> None:
+def test_a_value_that_changes_is_not_sent_whole_over_http(lab: Lab, version: int, length: int) -> None:
     node, gateway = lab.form(3)[0], add_gateway(lab)
-    value = (GOOD + b".").rjust(MIB, b".")
+    value = (GOOD + b".").rjust(length, b".")
     assert node.http("PUT", "/v1/keys/k", value).status == 201
     connection = socket.create_connection(("127.0.0.1", gateway.http_port), 60)
     if version == 1:
         get = b"GET /v1/keys/k HTTP/1.1\r\nHost: 127.0.0.1\r\n"
-        connection.sendall(20 * (get + b"\r\n") + get + b"Connection: close\r\n\r\n")
+        connection.sendall(20 * MIB // length * (get + b"\r\n") + get + b"Connection: close\r\n\r\n")
     else:
         get = frame(HEADERS, END_STREAM | END_HEADERS, 1, b"\x82\x86\x04\x0a/v1/keys/k\x01\x09127.0.0.1")
-        connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0, b"") + get)
+        window = frame(SETTINGS, 0, 0, b"\x00\x04" + (1000).to_bytes(4))
+        connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + window + get)
     wait_for(lambda: b"...." in connection.recv(MIB, socket.MSG_PEEK), "the start of the value")
     time.sleep(1)
     assert alter(lab.processes[3].pid)

@@ -16,6 +16,7 @@ mod lookout;
 mod memory;
 mod merged;
 mod metrics;
+mod outflow;
 mod pages;
 mod permit;
 mod readiness;

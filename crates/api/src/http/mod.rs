@@ -17,7 +17,6 @@ mod keys;
 mod listing;
 mod openapi;
 mod packing;
-mod parting;
 mod paths;
 mod receipts;
 mod refusal;
@@ -51,6 +50,7 @@ use self::heads::{HeadRoom, LongHeads};
 use self::inbound::Inbound;
 use self::refusal::Refusal;
 use crate::listener::Client;
+use crate::outflow::Checked;
 use crate::permit::Permit;
 use crate::service::Service;
 
@@ -165,12 +165,12 @@ impl Port {
             let request = request.map(Inbound::One);
             let had_fragment = fragments.is_in_next(request.method(), request.body().len());
             head_room.release();
-            guard::handle(self, caller, client.pool.lease(), request, had_fragment)
-                .map(|response| Ok::<_, Infallible>(parting::in_parts(response)))
+            guard::handle(self, caller, client.pool.lease(), request, had_fragment).map(Ok::<_, Infallible>)
         });
         {
             let (reader, writer) = tokio::io::split(&mut client.stream);
-            let stream = tokio::io::join(fragments.watch(opening.chain(reader), &head_room), writer);
+            let reader = fragments.watch(opening.chain(reader), &head_room);
+            let stream = tokio::io::join(reader, Checked::new(writer));
             let connection = http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(HEADER_WAIT)

@@ -27,9 +27,10 @@ use super::inbound::Inbound;
 use super::refusal::Refusal;
 use super::unsent::{Backlog, Ledger, Unsent};
 use super::wire::Wire;
-use super::{HEADER_BYTES_MAX, HEADER_WAIT, Port, parting, site};
+use super::{HEADER_BYTES_MAX, HEADER_WAIT, Port, site};
 use crate::listener::{Client, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
+use crate::outflow::Checked;
 use crate::permit::Right;
 
 const STREAMS_MAX: u32 = 2048;
@@ -55,7 +56,8 @@ pub(super) async fn serve(
     client: &mut Client,
     opening: &[u8],
 ) -> io::Result<()> {
-    let (wire, pool) = (Wire::new(&mut *client.stream, opening), &client.pool);
+    let mut backlog = Backlog::default();
+    let (wire, pool) = (Wire::new(&mut *client.stream, opening, backlog.ledger()), &client.pool);
     let mut builder = Builder::new();
     builder.max_concurrent_streams(STREAMS_MAX).max_header_list_size(HEADER_BYTES_MAX as u32);
     builder.max_pending_accept_reset_streams(STREAMS_MAX as usize);
@@ -64,10 +66,10 @@ pub(super) async fn serve(
     // The library never refunds a refused stream's short frames. Those of one read are taken up before the next.
     builder.data_frame_budget(usize::MAX);
     builder.initial_window_size(VALUE_LEN_MAX as u32).initial_connection_window_size(WINDOW_BYTES);
-    let handshake = timeout(HEADER_WAIT, builder.handshake::<_, Unsent>(&wire));
+    let handshake = timeout(HEADER_WAIT, builder.handshake::<_, Unsent>(Checked::new(&wire)));
     let mut connection = handshake.await?.map_err(io::Error::other)?;
 
-    let (mut running, mut backlog, mut lease) = (FuturesUnordered::new(), Backlog::default(), pool.lease());
+    let (mut running, mut lease) = (FuturesUnordered::new(), pool.lease());
     let mut stopping = client.stopping.clone();
     let (mut stopping, mut look) = (pin!(stopping.changed().fuse()), pin!(sleep(LOOK_INTERVAL)));
     let (mut idle, mut date) = (Duration::ZERO, date_now());
@@ -236,16 +238,6 @@ impl Stream {
         if let Ok(mut stream) = self.reply.send_response(Response::from_parts(head, ()), body.is_empty())
             && !body.is_empty()
         {
-            if body.len() >= parting::LEN_MIN {
-                let (most, last) = parting::part(body);
-                let room = self.room.split(self.room.num_permits()).expect("it has as many");
-                let _ = stream.send_data(Unsent::new(most, room, uncovered, self.ledger.clone()), false);
-                let Ok(last) = Box::pin(last).await else {
-                    stream.send_reset(Reason::INTERNAL_ERROR);
-                    return closes;
-                };
-                (body, uncovered) = (last, 0);
-            }
             let _ = stream.send_data(Unsent::new(body, self.room, uncovered, self.ledger), true);
         }
         closes

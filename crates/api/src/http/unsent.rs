@@ -1,14 +1,16 @@
 //! Counts the replies that wait for a client of HTTP/2 to open its window, which its socket does not show.
+//! Bad memory may change one meanwhile, so each is checked once the library has taken it, and before the wire sends it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::listener::{PATIENCE, keeps_pace};
+use crate::stint::print;
 
 /// Closing a connection with less than this unsent is not worth it.
 const HOARD_BYTES_MIN: usize = 256 << 10;
@@ -20,9 +22,15 @@ pub(super) struct Ledger {
     /// The bytes of all the bodies so far, and of those that have been sent or given up. They wrap.
     given: AtomicUsize,
     gone: AtomicUsize,
+    has_altered: AtomicBool,
 }
 
 impl Ledger {
+    /// Whether a body had changed by the time that the library took its last bytes.
+    pub fn has_altered(&self) -> bool {
+        self.has_altered.load(Relaxed)
+    }
+
     pub fn replies(&self) -> usize {
         self.replies.load(Relaxed)
     }
@@ -65,6 +73,8 @@ impl Backlog {
 
 pub(super) struct Unsent {
     bytes: Bytes,
+    taken: usize,
+    print: u64,
     cost: usize,
     ledger: Arc<Ledger>,
     _room: OwnedSemaphorePermit,
@@ -76,28 +86,31 @@ impl Unsent {
         ledger.replies.fetch_add(1, Relaxed);
         ledger.cost.fetch_add(cost, Relaxed);
         ledger.given.fetch_add(bytes.len(), Relaxed);
-        Unsent { bytes, cost, ledger, _room: room }
+        Unsent { print: print(&bytes), bytes, taken: 0, cost, ledger, _room: room }
     }
 }
 
 impl Buf for Unsent {
     fn remaining(&self) -> usize {
-        self.bytes.len()
+        self.bytes.len() - self.taken
     }
 
     fn chunk(&self) -> &[u8] {
-        &self.bytes
+        &self.bytes[self.taken..]
     }
 
     fn advance(&mut self, count: usize) {
         self.ledger.gone.fetch_add(count, Relaxed);
-        self.bytes.advance(count);
+        self.taken += count;
+        if count > 0 && !self.has_remaining() && print(&self.bytes) != self.print {
+            self.ledger.has_altered.store(true, Relaxed);
+        }
     }
 }
 
 impl Drop for Unsent {
     fn drop(&mut self) {
-        self.advance(self.bytes.len());
+        self.ledger.gone.fetch_add(self.remaining(), Relaxed);
         self.ledger.replies.fetch_sub(1, Relaxed);
         self.ledger.cost.fetch_sub(self.cost, Relaxed);
     }

@@ -5,14 +5,16 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::paths::{PREFACE_LEN, Paths};
+use super::unsent::Ledger;
 use crate::listener::Stream;
+use crate::outflow::{Checked, altered};
 
 const UNSENT_LEN_FIRST: usize = 4 << 10;
 const UNSENT_LEN_MAX: usize = 48 << 10;
@@ -22,7 +24,8 @@ const FLOOD_LEN: usize = 4 << 10;
 pub(super) struct Wire<'a>(Mutex<Ends<'a>>);
 
 struct Ends<'a> {
-    stream: &'a mut dyn Stream,
+    stream: Checked<&'a mut dyn Stream>,
+    ledger: Arc<Ledger>,
     /// What was read to tell the protocol.
     opening: &'a [u8],
     gate: Gate,
@@ -41,10 +44,11 @@ enum Gate {
 }
 
 impl<'a> Wire<'a> {
-    pub fn new(stream: &'a mut dyn Stream, opening: &'a [u8]) -> Wire<'a> {
+    pub fn new(stream: &'a mut dyn Stream, opening: &'a [u8], ledger: Arc<Ledger>) -> Wire<'a> {
         let (paths, unsent) = Default::default();
         Wire(Mutex::new(Ends {
-            stream,
+            stream: Checked::new(stream),
+            ledger,
             opening,
             gate: Gate::Open,
             read_len: 0,
@@ -81,14 +85,17 @@ impl<'a> Wire<'a> {
 
     pub fn poll_send(&self, cx: &mut Context) -> Poll<io::Result<()>> {
         let ends = &mut *self.lock();
+        if ends.ledger.has_altered() {
+            return Poll::Ready(Err(altered()));
+        }
         while !ends.unsent.is_empty() {
-            match ready!(Pin::new(&mut *ends.stream).poll_write(cx, &ends.unsent))? {
+            match ready!(Pin::new(&mut ends.stream).poll_write(cx, &ends.unsent))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 count => ends.unsent.advance(count),
             }
         }
         ends.unsent = BytesMut::new();
-        Pin::new(&mut *ends.stream).poll_flush(cx)
+        Pin::new(&mut ends.stream).poll_flush(cx)
     }
 }
 
@@ -100,7 +107,7 @@ impl AsyncRead for &Wire<'_> {
             return Poll::Pending;
         }
         match ends.opening {
-            [] => ready!(Pin::new(&mut *ends.stream).poll_read(cx, buf))?,
+            [] => ready!(Pin::new(&mut ends.stream).poll_read(cx, buf))?,
             _ => ready!(Pin::new(&mut ends.opening).poll_read(cx, buf))?,
         }
         let read = &buf.filled()[filled..];

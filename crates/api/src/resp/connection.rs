@@ -292,13 +292,14 @@ impl Connection {
         let mut stream = Pin::new(&mut self.client.stream);
         let mut wrote = false;
         while self.output.has_remaining() {
-            match stream.as_mut().poll_write(cx, self.output.chunk())? {
+            match stream.as_mut().poll_write(cx, self.output.chunk()?)? {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Poll::Ready(count) => self.output.advance(count)?,
                 Poll::Pending => break,
             }
             wrote = true;
         }
+        self.output.hold();
         // The pipeline has just given these bytes back, so only a pool that others have emptied refuses.
         if !self.output_lease.take_over(self.output.remaining()) {
             return Err(io::ErrorKind::OutOfMemory.into());

@@ -84,7 +84,7 @@ impl Reply {
     }
 
     pub fn encode(&self, dialect: Dialect, output: &mut Output, stint: &mut Stint) {
-        let out = &mut output.tail;
+        let out = &mut output.text;
         match (self, dialect) {
             (Reply::Simple(text), _) => line(out, b'+', text),
             (Reply::Error(text), _) => line(out, b'-', text),
@@ -92,7 +92,7 @@ impl Reply {
             (Reply::Bulk(bytes), _) if bytes.len() >= SHARED_MIN => {
                 number(out, b'$', bytes.len());
                 output.share(bytes.clone(), stint.print(bytes));
-                output.tail.put_slice(b"\r\n");
+                output.text.put_slice(b"\r\n");
             }
             (Reply::Bulk(bytes), _) => bulk(out, bytes),
             (Reply::Null, Dialect::Resp2) => line(out, b'$', "-1"),
@@ -115,7 +115,7 @@ impl Reply {
                     Dialect::Resp3 => number(out, b'%', pairs.len()),
                 }
                 for (name, value) in pairs {
-                    bulk(&mut output.tail, name.as_bytes());
+                    bulk(&mut output.text, name.as_bytes());
                     value.encode(dialect, output, stint);
                 }
             }
