@@ -21,6 +21,7 @@ pub struct Birth {
 
 impl Birth {
     /// A recovery may lose a note and raise no floor, so no write is applied on both sides of one.
+    /// An intact one casts no such shadow, and needs none: it keeps every chosen state, as a new orderer does.
     pub fn is_parted_from(self, recovered_at: u64) -> bool {
         self.recovered_at > recovered_at
             || self.recovered_at < recovered_at && self.at < time_of_recovery(recovered_at) + RECOVERY_SHADOW

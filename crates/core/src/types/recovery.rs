@@ -18,7 +18,7 @@ const LEAPS_MAX: u64 = 1 << 30;
 pub const UNSIGNED_EPOCH_MAX: u64 = LEAPS_MAX * RECOVERY_LEAP;
 const CLOCK_GAP_MAX: Duration = Duration::from_secs(60);
 
-/// When a recovery was ordered, by its operator's clock, or later.
+/// When a recovery was ordered, by its operator's clock, or later. An intact one gets some earlier time.
 pub(crate) fn time_of_recovery(recovered_at: u64) -> Tick {
     Tick(0) + Duration::from_secs(LEAPS_BEGAN + recovered_at / RECOVERY_LEAP)
 }
@@ -199,7 +199,8 @@ impl RecoveryPlan {
     /// The order to carry this plan out, unless it is worse than the one that the operator agreed to, or the span has
     /// been recovered since.
     ///
-    /// Two recoveries may share no node, so only a [date](Self::date) can tell which is the later.
+    /// Two recoveries may share no node, so only a [date](Self::date) can tell which is the later. An intact
+    /// one has none. It only carries its old roster on, and must give way to any recovery that has replaced that unseen.
     pub fn order(&self, span: Span, agreed: &RecoveryPlan, since_1970: Duration) -> Option<RecoveryOrder> {
         let plan = self.with_others_of(agreed);
         let is_agreed = self.risk <= agreed.risk
@@ -212,11 +213,17 @@ impl RecoveryPlan {
             && agreed.copies().all(|agreed| plan.copies().any(|copy| copy == agreed));
         let by_clock = since_1970.as_secs().saturating_sub(LEAPS_BEGAN).min(LEAPS_MAX) * RECOVERY_LEAP;
         let by_clock = if kept("a-later-recovery-wins") { by_clock } else { 0 };
-        (is_agreed || !kept("an-order-keeps-to-what-was-shown")).then(|| RecoveryOrder {
+        let is_intact = agreed.risk == Risk::NoneUnlessRestored;
+        let epoch_min = match is_intact && kept("an-intact-recovery-is-undated") {
+            true => self.epoch_max.saturating_add(RECOVERY_LEAP),
+            // A leap above an intact one and its random part, even if the epochs have run ahead of the clocks.
+            false => by_clock.max(self.epoch_max.saturating_add(3 * RECOVERY_LEAP)),
+        };
+        (is_agreed || !kept("an-order-keeps-to-what-was-shown")).then_some(RecoveryOrder {
             span,
             plan,
-            is_intact: agreed.risk == Risk::NoneUnlessRestored,
-            epoch_min: by_clock.max(self.epoch_max.saturating_add(RECOVERY_LEAP)),
+            is_intact,
+            epoch_min,
             doubtful: None,
             names_had: 0,
             mandate: None,

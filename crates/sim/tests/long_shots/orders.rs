@@ -209,6 +209,21 @@ fn recovered_without_its_members(stop: fn(&mut World, usize)) -> Checked<(Ring, 
     Ok((ring, range))
 }
 
+/// They return behind a cut, one of them with an empty disk. Their own roster's writes are all that they have.
+#[test]
+fn an_intact_recovery_gives_way_to_an_earlier_one_that_it_never_heard_of() -> Checked {
+    let (mut ring, range) = recovered_without_its_members(World::crash)?;
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    ring.world.replace_disk(3, Default::default());
+    (1..4).for_each(|m| ring.world.start(m));
+    ring.world.offer_seed(3, 1);
+    ring.run_for(30 * SECOND)?;
+    assert!(ring.recover_intact(1, range.span)?);
+    ring.stop_faults();
+    ring.settle()?;
+    range.assert_whole(&mut ring)
+}
+
 fn read_through_those_that_return(ring: &mut Ring, range: &Range, start: fn(&mut World, usize)) -> Checked {
     (1..4).for_each(|m| start(&mut ring.world, m));
     for key in range.keys.iter().cycle().take(200) {
