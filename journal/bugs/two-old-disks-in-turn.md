@@ -1,5 +1,7 @@
 # Two disks that went back one after the other revived an ended roster
 
+> Superseded by [One lost range kept a disk old in all](one-lost-range-kept-a-disk-old-in-all.md), as to its limit.
+
 **Found by** reading the rules, and shown by an independent test of quorums: 68 and 88 of 100 deleted keys were read.
 
 **Cause.** A disk from before its node held anything has no fences, and has the boot that an ended roster names. A node forgot its earlier boots

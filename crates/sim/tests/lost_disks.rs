@@ -368,9 +368,17 @@ enum Backup {
     MidCopy,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Welcome {
+    Seats,
+    NoSeat,
+    /// And a range near it has no quorum.
+    NoSeatAndALostRange,
+}
+
 /// One member goes back to before it held anything, when nobody is left who knew it, and so loses its fence unseen.
 /// After `wait` machine 1 goes back too, and returns with machine 2, which has been off all along.
-fn restore_two_disks_in_turn(seed: u64, taken: Backup, wait: Micros, gets_seats: bool) -> Checked {
+fn restore_two_disks_in_turn(seed: u64, taken: Backup, wait: Micros, welcome: Welcome) -> Checked {
     let mut ring = Ring::formed(seed, Settings::default(), 0..3)?;
     if taken == Backup::MidCopy {
         ring.fill(20)?;
@@ -409,8 +417,13 @@ fn restore_two_disks_in_turn(seed: u64, taken: Backup, wait: Micros, gets_seats:
     let entry = *ring.running().last().unwrap();
     assert!(ring.delete(entry, &key)?.is_ok());
     ring.world.replace_disk(early, early_backup);
-    if !gets_seats {
+    if welcome != Welcome::Seats {
         ring.world.snare([early], is!(Member(Invite)));
+    }
+    if welcome == Welcome::NoSeatAndALostRange {
+        [entry - 1, entry - 2].into_iter().for_each(|m| ring.world.crash(m));
+        ring.run_for(10 * SECOND)?;
+        assert!(ring.get(entry, &key)?.is_ok(), "the set-up has stopped the key's own range");
     }
     ring.world.start(early);
     ring.world.offer_seed(early, entry);
@@ -428,22 +441,27 @@ fn restore_two_disks_in_turn(seed: u64, taken: Backup, wait: Micros, gets_seats:
 
 #[test]
 fn an_old_disk_that_has_been_healed_does_not_help_the_next_to_revive_a_roster() -> Checked {
-    restore_two_disks_in_turn(1, Backup::FirstDay, 30 * SECOND, true)
+    restore_two_disks_in_turn(1, Backup::FirstDay, 30 * SECOND, Welcome::Seats)
 }
 
 #[test]
 fn a_backup_from_the_middle_of_a_copy_revives_no_roster() -> Checked {
-    (0..5).try_for_each(|seed| restore_two_disks_in_turn(seed, Backup::MidCopy, 15 * SECOND, true))
+    (0..5).try_for_each(|seed| restore_two_disks_in_turn(seed, Backup::MidCopy, 15 * SECOND, Welcome::Seats))
 }
 
 #[test]
 fn a_backup_from_the_middle_of_a_copy_revives_no_roster_after_ten_minutes() -> Checked {
-    (0..5).try_for_each(|seed| restore_two_disks_in_turn(seed, Backup::MidCopy, 660 * SECOND, true))
+    (0..5).try_for_each(|seed| restore_two_disks_in_turn(seed, Backup::MidCopy, 660 * SECOND, Welcome::Seats))
 }
 
 #[test]
 fn an_old_disk_that_is_given_no_seat_revives_no_roster() -> Checked {
-    restore_two_disks_in_turn(1, Backup::FirstDay, 15 * SECOND, false)
+    restore_two_disks_in_turn(1, Backup::FirstDay, 15 * SECOND, Welcome::NoSeat)
+}
+
+#[test]
+fn an_old_disk_that_waits_for_one_range_revives_no_roster_of_another() -> Checked {
+    restore_two_disks_in_turn(1, Backup::FirstDay, 15 * SECOND, Welcome::NoSeatAndALostRange)
 }
 
 /// The last holder goes back to before it held anything, or loses its disk like the rest.

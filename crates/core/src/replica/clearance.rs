@@ -89,6 +89,11 @@ impl Clearance {
         self.0.is_empty()
     }
 
+    /// What has yet to be shown clear.
+    pub fn rest(&self) -> Vec<Span> {
+        self.0.iter().flat_map(|walk| Span::of_arc(walk.start, walk.at)).collect()
+    }
+
     pub fn say_why_a_leave_waits(&mut self, env: &mut Env) {
         for walk in &mut self.0 {
             if env.cx.now >= walk.notice_at {

@@ -145,7 +145,7 @@ impl Rumours {
 pub(super) fn admit_lost_seat(env: &mut Env, from: &Sender, message: &Message) {
     if let Message::Election(ToElection::Probe { order, roster, .. }) = message
         && let Some(vote) = roster.vote_of(&env.cx.me)
-        && !env.disk.history.boots().contains(&roster.seats[usize::from(vote.seat)].boot)
+        && !env.disk.history.boots_in(order.span).contains(&roster.seats[usize::from(vote.seat)].boot)
     {
         let vote = Vote { blank: true, ..vote };
         env.cx.send(&from.contact, ToElection::Opinion { tag: order.tag, vote, vacant: true });

@@ -1,7 +1,7 @@
 //! What a disk remembers of its own past, so that an empty or an old one gives itself away.
 
 use minicbor::{Decode, Encode};
-use rangemap::RangeInclusiveMap;
+use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
 use super::rows::Rows;
 use super::{Meta, Slots};
@@ -25,6 +25,15 @@ struct Life {
     /// Set only if the node had a life before this one.
     #[n(3)]
     follows_another: Option<bool>,
+    /// The earlier boots that count only in some spans, as the rest of the ring has shown no seat of theirs.
+    #[cbor(n(4), default, skip_if = "Vec::is_empty")]
+    confined: Vec<(Boot, Vec<Span>)>,
+}
+
+impl Life {
+    fn spans_of(&self, boot: Boot) -> &[Span] {
+        self.confined.iter().find(|(it, _)| *it == boot).map_or(&[Span::ALL], |(_, spans)| spans)
+    }
 }
 
 pub(crate) struct History {
@@ -43,8 +52,13 @@ impl History {
     pub(super) fn open(rows: &mut Rows, config: &Config, is_new: bool, seated: Vec<Boot>) -> History {
         let (me, follows_another) = (config.me.boot, (is_new && config.was_member).then_some(true));
         let stored = rows.get(Table::Meta, Meta::Life.row()).filter(|_| !is_new);
-        let mut life =
-            stored.unwrap_or(Life { id: me.0 as u32, boots: seated, inherited_fence: None, follows_another });
+        let mut life = stored.unwrap_or(Life {
+            id: me.0 as u32,
+            boots: seated,
+            inherited_fence: None,
+            follows_another,
+            confined: Vec::new(),
+        });
         life.inherited_fence.get_or_insert_with(|| Slots::load(rows).fence_max(Span::ALL));
         life.boots.drain(..life.boots.len().saturating_sub(BOOTS_MAX));
         life.boots.push(me);
@@ -65,6 +79,12 @@ impl History {
 
     pub fn boots(&self) -> &[Boot] {
         &self.life.boots
+    }
+
+    /// Those whose seats it may still take there.
+    pub fn boots_in(&self, span: Span) -> Vec<Boot> {
+        let counts = |boot: &Boot| self.life.spans_of(*boot).iter().any(|it| it.covers(span));
+        self.life.boots.iter().copied().filter(counts).collect()
     }
 
     /// Whether a roster anywhere on the ring may name this node without the disk's knowing.
@@ -107,12 +127,22 @@ impl History {
 
     pub(super) fn start_anew(&mut self, rows: &mut Rows, me: Boot, id: u32) {
         (self.life.id, self.life.boots, self.life.follows_another) = (id, vec![me], Some(true));
+        self.life.confined.clear();
         rows.put(Table::Meta, Meta::Life.row(), &self.life);
     }
 
-    pub(super) fn forget_earlier_runs(&mut self, rows: &mut Rows) {
-        if self.life.boots.len() > 1 {
-            self.life.boots.drain(..self.life.boots.len() - 1);
+    pub(super) fn forget_earlier_runs(&mut self, rows: &mut Rows, but_in: &[Span]) {
+        let Some((this, earlier)) = self.life.boots.split_last() else { return };
+        let but_in: RangeInclusiveSet<Id> = but_in.iter().map(|span| span.range()).collect();
+        let left = |boot: &Boot| {
+            let spans: RangeInclusiveSet<Id> =
+                self.life.spans_of(*boot).iter().map(|it| it.range()).collect();
+            (*boot, Vec::from_iter(spans.intersection(&but_in).map(|it| Span::from(&it))))
+        };
+        let confined = Vec::from_iter(earlier.iter().map(left).filter(|(_, spans)| !spans.is_empty()));
+        if confined.len() < earlier.len() || confined != self.life.confined {
+            self.life.boots = confined.iter().map(|(boot, _)| *boot).chain([*this]).collect();
+            self.life.confined = confined;
             rows.put(Table::Meta, Meta::Life.row(), &self.life);
         }
     }

@@ -71,8 +71,12 @@ impl Offers {
         }
     }
 
+    pub fn has_heard_all(&self, env: &Env) -> bool {
+        env.cx.now - self.began >= HEARD_AFTER
+    }
+
     pub fn tidy(&mut self, env: &Env) {
-        self.is_clear |= env.cx.now - self.began >= HEARD_AFTER;
+        self.is_clear |= self.has_heard_all(env);
         let is_open = |offer| unanswered(env, offer).next().is_some();
         let count = self.of_earlier_runs.len() + self.of_this_run.len();
         self.of_earlier_runs.retain(|offer| !self.is_clear && is_open(*offer));
@@ -92,8 +96,15 @@ impl Offers {
             .filter(|question| question.holds_nothing || !question.offered.is_empty())
     }
 
-    pub fn may_seat_an_earlier_run(&self, env: &Env) -> bool {
-        self.question(env).is_some()
+    /// The spans that may seat an earlier run, and have yet to answer.
+    pub fn open_spans(&self, env: &Env) -> Vec<Span> {
+        match (self.question(env), &self.clearance) {
+            (None, _) => Vec::new(),
+            _ if !kept("each-range-answers-for-itself") => vec![Span::ALL],
+            (Some(question), Some((about, clearance))) if question == *about => clearance.rest(),
+            (Some(Question { holds_nothing: true, .. }), _) => vec![Span::ALL],
+            (Some(Question { offered, .. }), _) => offered,
+        }
     }
 
     /// A roster that names this node is taken up, which answers its offer.
