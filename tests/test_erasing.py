@@ -15,7 +15,7 @@ from typing import Any
 import pytest
 from harness import FAKETIME, READ_TOKEN, RINGKEEP, WRITE_TOKEN, Node, run, running, wait_for
 from known_issue import known_issue, the_bug
-from lab import Lab, cut, is_sound
+from lab import Lab, cut, is_listening, is_sound
 
 needs_faketime = pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
 OTHERS = 20_000
@@ -346,9 +346,32 @@ def test_erase_reaches_records_that_a_recovery_set_aside(lab: Lab) -> None:
 
     report = erase(node, ["takedown/0"], exit_code=4)
     assert {it["node"]["host"]: it["set_aside"] for it in report["done"]}["h1"] == 1
-    assert (hosts(report["away"]), copies(data, b"UNLAWFUL")) == ({"h2"}, 0)
+    # The one with no host stands for any that the recovery forgot.
+    assert (hosts(report["away"]), copies(data, b"UNLAWFUL")) == ({"h2", ""}, 0)
     lab.stop(1)
     assert json.loads(run(RINGKEEP, "set-aside", f"--data={data}")) == {"key": "kept", "value": "A LAST COPY"}
+
+
+def test_a_holder_whose_neighbours_all_lost_their_disks_keeps_erase_from_exiting_0(lab: Lab) -> None:
+    node = lab.form(4)[0]
+    holder = lab.nodes[3].http("GET", "/v1/status").json["id"]
+    load(node, [(key, "UNLAWFUL") for key in TAKEDOWN])
+    for index, process in enumerate(lab.processes):
+        process.kill()
+        process.wait()
+        if index < 3:
+            run("rm", "-r", lab.folder / f"n{index}/store")
+    for index in range(3):
+        lab.start(index, f"--join={lab.nodes[(index + 1) % 3].peer_addr}")
+    wait_for(lambda: is_listening(node) and node.http("GET", "/v1/check").json.get("nodes") == 3, "a ring", 60)
+    assert command(node, "recover", f"--data={lab.founder}", "--yes", "--gone=all").returncode == 0
+    wait_for(lambda: is_sound(node, 3), "a sound ring", 60)
+
+    (stand_in,) = erase(node, TAKEDOWN, exit_code=4)["away"]
+    assert f"revoke node {stand_in['id']} --now --unseen".encode() in command(node, "erase", TAKEDOWN[0]).stdout
+    for gone in (holder, stand_in["id"]):
+        assert command(node, "revoke", "node", gone, "--now", "--unseen", f"--data={lab.founder}").returncode == 0
+    assert erase(node, TAKEDOWN)["away"] == []
 
 
 def test_only_a_token_that_may_do_anything_erases(lab: Lab) -> None:
@@ -368,7 +391,7 @@ def test_only_a_token_that_may_do_anything_erases(lab: Lab) -> None:
         assert sent.status == (403 if token or entry is read_only else 401)
     assert command(node, "erase", "takedown/0", "x" * 1025).returncode == 2
     assert command(node, "erase", "takedown/0", f"--archive={lab.folder / 'none'}").returncode == 2
-    assert node.http("POST", "/v1/erase", {"keys": ["k"] * 257}).problem == (413, "too_large")
+    assert node.http("POST", "/v1/erase", {"keys": ["k"] * 65_537}).problem == (413, "too_large")
     # The route alone destroys no record.
     assert node.http("POST", "/v1/erase", {"keys": ["takedown/0"]}).json["present"] == ["takedown/0"]
     assert node.http("GET", "/v1/keys/takedown/0").body == b"UNLAWFUL"

@@ -1,5 +1,7 @@
 # An answer waited unchecked
 
+> Superseded by [Short replies waited unchecked](short-replies-waited-unchecked.md), as to slow clients.
+
 **Found by** reading. It has not been shown on real processes.
 
 **Cause.** A record was checked against its sum as it reached the entry node. Its answer then waited for the rest of its page, for the port's thread, behind earlier requests for its key, and for its connection's next turn. Bad memory could change it meanwhile.

@@ -14,6 +14,8 @@ The first idea was to refuse only where the silent seats are a quorum. `crates/m
 | A member answers, and so does every node that anyone here has met | Yes: all who met the new members have lost their disks. |
 | **An intact majority of the newest roster answers** | Never, in 81,566 states |
 
+The model has no earlier recovery, which [an intact majority may have missed](../bugs/an-intact-recovery-undid-another.md).
+
 So even a lone node with a damaged store can't show that its ring never grew. The rule has no exception: a recovery that is not intact needs `--gone`.
 
 ## What the word is

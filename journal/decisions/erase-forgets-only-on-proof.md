@@ -1,5 +1,7 @@
 # `erase` forgets a node only on proof
 
+> Superseded by [`erase` forgot a holder with its neighbours' disks](../bugs/erase-forgot-a-holder-with-its-neighbours.md), as to what stays.
+
 [Three ways were left](../bugs/erase-forgot-three-kinds-of-holder.md) for `erase` to exit 0 while a node had the value. In each, something let go of a holder on a guess: a farewell, a full list, a restart.
 The rule now is that a holder is let go only on proof, and that whatever is lost on the way leaves it named.
 

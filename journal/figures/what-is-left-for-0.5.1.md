@@ -8,8 +8,6 @@
 | --- | --- |
 | A write begins late if all of its key's members' clocks run slow | [A rule that needs no right clock](../decisions/a-members-retreats-count.md) is not built: a write in the second half of its time replaces no newer one. One right clock helps only if the entry node, the orderer and that member run 0.5.1. |
 | A write begins late after two equal pauses | [Taking out one clause](../decisions/two-equal-pauses-measured.md#a-second-reading) ended the loss in the simulator, and refuses writes within 0.1 s of waking from a long stop. A narrower rule would mend a part, and is not built. |
-| Two old disks within ten minutes | [Mended](../bugs/two-old-disks-in-turn.md) once the first disk's ranges have answered it. The time before that is open, by reading, and has no test. A fence on each span was weighed, and would not close it. |
-| `erase` forgets a node whose neighbours all lose their disks at once | It needs [a roll of all nodes](../decisions/erase-forgets-only-on-proof.md#what-stays). None was tried. |
 | A write that is made up on a stopped disk | [Two designs were modelled](../decisions/sums-that-fellows-can-check.md). Either would tell a made-up put, and neither a delete. None is built. |
 | A changed program names a roster for any span; a called-off order is replayed | [The list](../decisions/what-one-node-can-change.md) has these, and the other entries that have no guard. Messages to entry nodes, the clock and the overlay are not yet classed. |
 | Seeds 81001067 and 81001668 | [Each failed a request](../bugs/a-range-moved-onto-paused-nodes.md#fresh-seeds-for-this-fix-and-that-of-slow-clocks), with no wrong answer. Neither is traced. |

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use hyper::Method;
 use ringkeep_core::ERASED_KEYS_MAX;
-use ringkeep_json::{Blob, Erase, Erased, Holder, RingId};
+use ringkeep_json::{Blob, Erase, Erased, Holder, Peer, RingId};
 use serde::Serialize;
 
 use crate::Exit;
@@ -18,7 +18,7 @@ use crate::progress::Progress;
 use crate::record::Key;
 use crate::words::{self, count, describe_peer, print_json, print_lines};
 
-/// The node waits four minutes for each of the others, and a large ring's take turns.
+/// The node waits four minutes for each of the others, and a large ring's take turns. This is for each order's keys.
 const ERASING_TIME_MAX: Duration = Duration::from_secs(3600);
 /// Of each kind of node.
 const LINES_MAX: usize = 20;
@@ -51,7 +51,8 @@ struct Archive {
 
 async fn ask(client: &Client, keys: &[Blob]) -> Result<Erased, HttpError> {
     let request = Request::post("/v1/erase", &Erase { keys: keys.into() });
-    client.send(&Request { is_write: false, patience: ERASING_TIME_MAX, ..request }).await?.json()
+    let patience = ERASING_TIME_MAX * keys.len().div_ceil(ERASED_KEYS_MAX).max(1) as u32;
+    client.send(&Request { is_write: false, patience, ..request }).await?.json()
 }
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
@@ -98,14 +99,20 @@ async fn erase_in_ring(client: &Client, keys: &[Blob], deletes: Vec<Request>) ->
             .await
             .context("some keys may be deleted, and none is erased; run the command again")?;
     }
-    let mut parts = Vec::new();
-    for (nth, keys_of_part) in keys.chunks(ERASED_KEYS_MAX).enumerate() {
-        progress.update(
-            None,
-            format!("erasing on every node: {} of {} keys are done", nth * ERASED_KEYS_MAX, keys.len()),
-        );
-        let erased = ask(client, keys_of_part).await;
-        parts.push(erased.context("the keys are deleted, but not all erased; run the command again")?);
+    // Each request walks the ring twice.
+    let (mut parts, mut done, mut part_len) = (Vec::new(), 0, Erase::KEYS_MAX);
+    while let Some(part) = keys[done..].chunks(part_len).next() {
+        progress.update(None, format!("erasing on every node: {done} of {} keys are done", keys.len()));
+        match ask(client, part).await {
+            Err(error) if error.has_code("too_large") && part.len() > ERASED_KEYS_MAX => {
+                part_len = ERASED_KEYS_MAX.max(part.len() / 4)
+            }
+            erased => {
+                parts
+                    .push(erased.context("the keys are deleted, but not all erased; run the command again")?);
+                done += part.len();
+            }
+        }
     }
     progress.finish();
     Ok(joined(parts))
@@ -169,7 +176,11 @@ fn describe_ring(erased: &Erased, keys: usize) -> Vec<String> {
     for (kind, holders) in [("done", done), ("unfinished", unfinished)] {
         lines.extend(listed(kind, holders.len() as u64, holders.iter().map(describe_holder)));
     }
-    lines.extend(listed("away", absent, away.iter().map(describe_peer)));
+    let describe_away = |node: &Peer| match node.is_stand_in() {
+        true => "any node that the ring forgot before its latest recovery".into(),
+        false => describe_peer(node),
+    };
+    lines.extend(listed("away", absent, away.iter().map(describe_away)));
     let rewritten = |key: &Blob| {
         format!("{} was written again, and is not erased. Stop its writer.", words::quoted(&key.0))
     };
@@ -180,6 +191,12 @@ fn describe_ring(erased: &Erased, keys: usize) -> Vec<String> {
             count(absent, "node")
         ));
     }
+    lines.extend(away.iter().filter(|node| node.is_stand_in()).map(|Peer { id, .. }| {
+        format!(
+            "A recovery can't tell whether a node that is off has been forgotten. Once each that you have invited is \
+             back or revoked, say so: ringkeep revoke node {id} --now --unseen"
+        )
+    }));
     if !is_complete(erased) {
         lines.push("Run this again to see that the rest is done.".into());
     }

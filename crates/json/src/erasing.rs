@@ -1,15 +1,36 @@
 //! Takedowns.
 
+use ringkeep_core::Id;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Blob, Peer};
+use super::{Blob, Peer, RingId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Erase {
-    /// Up to 256, which have been deleted. With none, the reply only shows that the request would be taken.
+    /// Up to 65,536, which have been deleted. With none, the reply only shows that the request would be taken.
     pub keys: Vec<Blob>,
+}
+
+impl Erase {
+    /// Release 0.5.0 takes 256.
+    pub const KEYS_MAX: usize = 1 << 16;
+}
+
+impl Peer {
+    /// Stands for any node that was forgotten before the recovery of that number. A ring with no recovery has zero.
+    pub fn stand_in(recovery: u32) -> Option<Peer> {
+        (recovery > 0).then(|| Peer {
+            id: RingId(Id(recovery.into())),
+            addr: String::new(),
+            host: String::new(),
+        })
+    }
+
+    pub fn is_stand_in(&self) -> bool {
+        u32::try_from(self.id.0.0).ok().and_then(Peer::stand_in).is_some_and(|it| it == *self)
+    }
 }
 
 /// Every node that answers is clean if `present` and `unfinished` are empty, and every node if `away` is too.
@@ -21,7 +42,8 @@ pub struct Erased {
     pub done: Vec<Holder>,
     /// The nodes and gateways that answered, and may still have a copy.
     pub unfinished: Vec<Holder>,
-    /// The nodes and gateways that did not answer: up to 1,000, and the keys' replicas first.
+    /// The nodes and gateways that did not answer: up to 1,000, and the keys' replicas first. After a recovery, one
+    /// whose ID begins with 24 zeros stands for any that the ring has forgotten, until it is revoked.
     pub away: Vec<Peer>,
     /// How many other nodes and gateways have none.
     pub others_done: u64,

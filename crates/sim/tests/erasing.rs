@@ -6,7 +6,7 @@ use ringkeep_core::wire::ring::{News, OverlayMessage};
 use ringkeep_core::wire::{self, ChangePage, ToEntry, ToTransfer};
 use ringkeep_core::{
     Erased, Erasure, ErasureState, FeedStart, Follow, Id, Intake, Interest, Peer, PeerInfo, Release, Request,
-    Response, Table,
+    Response, Span, Table,
 };
 use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, is};
 
@@ -222,10 +222,11 @@ fn known_issue_an_old_leaver_is_away_for_good() {
     assert!(named_as_away(&mut left_by_an_old_node().unwrap()).is_empty(), "a leaver is called away");
 }
 
+/// No register can have it, so `erase` goes by the recovery.
 #[test]
-#[should_panic(expected = "is forgotten")]
-fn known_issue_emptied_neighbours_forget_an_absent_holder() {
-    let mut ring = ring_of(4).unwrap();
+fn a_ring_that_has_forgotten_a_holder_with_its_disks_serves_only_after_a_recovery_that_all_show() -> Checked {
+    let mut ring = ring_of(4)?;
+    let (key, _) = written_key(&mut ring)?;
     ring.allow_loss();
     (0..4).for_each(|m| ring.world.crash(m));
     for m in 0..3 {
@@ -233,8 +234,52 @@ fn known_issue_emptied_neighbours_forget_an_absent_holder() {
         ring.world.start(m);
     }
     (0..3).for_each(|m| ring.introduce(m));
-    ring.run_for(30 * SECOND).unwrap();
-    assert_eq!(named_as_away(&mut ring), [3], "a node that is off is forgotten");
+    ring.run_for(30 * SECOND)?;
+    assert!(named_as_away(&mut ring).is_empty() && ring.delete(1, &key)?.is_err());
+    assert!(ring.recover(0, Span::point(Id::of_key(key.as_bytes())))?);
+    assert!((0..3).all(|m| ring.world.machines[m].status().unwrap().stock.latest_recovery() > 0));
+    Ok(())
+}
+
+/// The ring never has ten calm seconds, and needs no recovery.
+#[test]
+fn an_absent_holder_is_remembered_while_all_its_neighbours_are_emptied_or_replaced_in_haste() -> Checked {
+    for are_replaced in [false, true] {
+        let mut ring = ring_of(6)?;
+        ring.world.crash(5);
+        ring.run_for(60 * SECOND)?;
+        for m in 0..5 {
+            ring.world.crash(m);
+            ring.run_for(2 * SECOND)?;
+            if are_replaced {
+                ring.join();
+            } else {
+                ring.world.replace_disk(m, Default::default());
+                ring.world.start(m);
+                ring.introduce(m);
+            }
+            ring.run_for(7 * SECOND)?;
+        }
+        ring.run_for(30 * SECOND)?;
+        assert!(named_as_away(&mut ring).contains(&5), "a node that is off is forgotten");
+    }
+    Ok(())
+}
+
+/// Each newcomer lies just before the node that it replaces.
+#[test]
+fn an_absent_holder_is_remembered_in_a_wide_ring_whose_nodes_are_all_replaced_in_time() -> Checked {
+    let mut ring = ring_of(24)?;
+    ring.world.crash(23);
+    ring.run_for(60 * SECOND)?;
+    for m in (1..23).chain([0]) {
+        ring.join_at(ring.world.machines[m].id().previous(), 24 + m);
+        ring.run_for(20 * SECOND)?;
+        ring.world.crash(m);
+        ring.run_for(20 * SECOND)?;
+    }
+    assert!(named_as_away(&mut ring).contains(&23), "a node that is off is forgotten");
+    Ok(())
 }
 
 #[test]

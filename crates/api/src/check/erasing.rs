@@ -5,11 +5,14 @@
 //! A walk shows the past, and only the gateways that running nodes remember. So nothing is called complete until any other
 //! gateway must have dropped the values, and a second walk has found the same runs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
-use ringkeep_core::{Contact, Erased, Erasure, ErasureState, Failure, Id, Neighbour, Request, TOUCH_LIFE};
+use ringkeep_core::{
+    Contact, ERASED_KEYS_MAX, Erased, Erasure, ErasureState, Failure, Id, Neighbour, Request, Span,
+    TOUCH_LIFE,
+};
 use ringkeep_json::{self as json, Holder};
 use ringkeep_node::Handle;
 use tokio::time::{Instant, sleep};
@@ -75,15 +78,18 @@ async fn ask_all(node: &Handle, targets: Vec<Contact>, erasure: Erasure) -> BTre
     stream::iter(calls).buffer_unordered(CALLS_MAX.min(IDS_IN_FLIGHT / erasure.ids.len())).collect().await
 }
 
+/// A node that does not end one order gets no other, as it can no longer be called done.
 async fn order_all(node: &Handle, all: &Everyone, ids: &[Id]) -> BTreeMap<Id, Outcome> {
-    let order = |is_of_memory| Erasure { number: fastrand::u64(..), ids: ids.into(), is_of_memory };
-    let targets = all.values().filter_map(|(contact, _)| *contact).collect();
-    let mut outcomes = ask_all(node, targets, order(false)).await;
-    for _ in 0..MEMORY_ROUNDS {
-        let ended = outcomes.iter().filter(|(_, outcome)| matches!(outcome, Outcome::Ended(_)));
-        let targets = ended.filter_map(|(id, _)| all[id].0).collect();
-        for (id, later) in ask_all(node, targets, order(true)).await {
-            outcomes.entry(id).and_modify(|outcome| outcome.add(later));
+    let mut targets = Vec::from_iter(all.values().filter_map(|(contact, _)| *contact));
+    let mut outcomes =
+        BTreeMap::from_iter(targets.iter().map(|it| (it.id(), Outcome::Ended(Erased::default()))));
+    for round in 0..=MEMORY_ROUNDS {
+        for part in ids.chunks(ERASED_KEYS_MAX) {
+            let order = Erasure { number: fastrand::u64(..), ids: part.into(), is_of_memory: round > 0 };
+            for (id, later) in ask_all(node, targets.clone(), order).await {
+                outcomes.entry(id).and_modify(|outcome| outcome.add(later));
+            }
+            targets.retain(|it| matches!(outcomes[&it.id()], Outcome::Ended(_)));
         }
     }
     outcomes
@@ -96,7 +102,13 @@ impl Outcome {
 
     fn add(&mut self, later: Outcome) {
         match (self, later) {
-            (Outcome::Ended(erased), Outcome::Ended(more)) => erased.is_behind |= more.is_behind,
+            (Outcome::Ended(erased), Outcome::Ended(more)) => {
+                erased.cached = erased.cached.saturating_add(more.cached);
+                erased.set_aside = erased.set_aside.saturating_add(more.set_aside);
+                erased.in_damaged_stores = erased.in_damaged_stores.saturating_add(more.in_damaged_stores);
+                erased.is_behind |= more.is_behind;
+                erased.has_nameless_bytes |= more.has_nameless_bytes;
+            }
             (this, later) => *this = later,
         }
     }
@@ -121,8 +133,10 @@ impl Outcome {
 }
 
 fn members_of(walk: &Walk, ids: &[Id]) -> BTreeSet<Id> {
+    let ids = BTreeSet::from_iter(ids);
+    let has_any = |span: &Span| ids.range::<Id, _>(span.range()).next().is_some();
     let ranges = walk.seen.values().flat_map(|seen| &seen.status.ranges);
-    let ranges = ranges.filter(|range| ids.iter().any(|id| id.is_within(range.start, range.end)));
+    let ranges = ranges.filter(|range| Span::of_arc(range.start, range.end).iter().any(has_any));
     ranges.flat_map(|range| &range.members).map(|peer| peer.id()).collect()
 }
 
@@ -142,14 +156,21 @@ fn count_unnamed(walk: &Walk) -> u64 {
     walk.seen.values().map(|seen| seen.status.gone_unnamed).max().unwrap_or(0).into()
 }
 
+/// A ring that needed a recovery may have lost every disk that knew of some node, and can't tell. So its latest recovery
+/// counts as a node that is away, until an operator who has accounted for the ring's nodes revokes that.
+fn stand_in_for_forgotten(walk: &Walk) -> Option<json::Peer> {
+    json::Peer::stand_in(walk.seen.values().map(|seen| seen.status.stock.latest_recovery()).max()?)
+}
+
 /// Every node and gateway that anyone knows of, but for those that have left or been shut out.
-fn list_everyone(walk: &Walk) -> Everyone {
+fn list_everyone(walk: &Walk, shut_out: &HashSet<Id>) -> Everyone {
     let describe = |it: &Neighbour| json::Peer {
         id: json::RingId(it.id()),
         addr: it.contact.addr.to_string(),
         host: it.host.clone(),
     };
     let mut all = BTreeMap::from_iter(walk.gone.iter().map(|(id, it)| (*id, (None, describe(it)))));
+    all.extend(stand_in_for_forgotten(walk).map(|it| (it.id.0, (None, it))));
     all.extend(walk.lost.iter().map(|(id, lost)| (*id, (None, (&lost.peer).into()))));
     all.extend(walk.named.iter().map(|(id, peer)| (*id, (Some(peer.contact), peer.into()))));
     all.extend(
@@ -158,7 +179,7 @@ fn list_everyone(walk: &Walk) -> Everyone {
     let is_out = |id: &Id| {
         walk.gone.get(id).is_some_and(Neighbour::has_left)
             || walk.revoked.contains(id)
-            || walk.shut_out.contains(id)
+            || shut_out.contains(id)
     };
     all.retain(|id, _| walk.seen.contains_key(id) || !is_out(id));
     all
@@ -169,16 +190,17 @@ pub(crate) async fn erase(
     node: &Handle,
     own: Contact,
     ids: Vec<Id>,
+    shut_out: &HashSet<Id>,
     find_present: impl Future<Output = Vec<json::Blob>>,
 ) -> Result<json::Erased, Failure> {
     let walk = Walk::whole_ring(node.clone()).await?;
-    let mut all = list_everyone(&walk);
-    let unnamed = json::Peer { id: json::RingId(own.id()), addr: own.addr.to_string(), host: String::new() };
-    all.entry(own.id()).or_insert((None, unnamed)).0 = Some(own);
+    let mut all = list_everyone(&walk, shut_out);
+    let nameless = json::Peer { id: json::RingId(own.id()), addr: own.addr.to_string(), host: String::new() };
+    all.entry(own.id()).or_insert((None, nameless)).0 = Some(own);
 
     let mut outcomes = order_all(node, &all, &ids).await;
-    let mut unnamed = count_unnamed(&walk);
-    if unnamed == 0 && all.keys().all(|id| outcomes.get(id).is_some_and(Outcome::is_clean)) {
+    let mut unnamed_count = count_unnamed(&walk);
+    if unnamed_count == 0 && all.keys().all(|id| outcomes.get(id).is_some_and(Outcome::is_clean)) {
         sleep(time_for_unnamed_gateways(&walk)).await;
         let second = Walk::whole_ring(node.clone()).await?;
         for id in walk.named.keys() {
@@ -187,11 +209,11 @@ pub(crate) async fn erase(
                 outcomes.entry(*id).and_modify(|outcome| *outcome = Outcome::Unsteady);
             }
         }
-        let mut newcomers = list_everyone(&second);
+        let mut newcomers = list_everyone(&second, shut_out);
         newcomers.retain(|id, _| !all.contains_key(id));
         outcomes.append(&mut order_all(node, &newcomers, &ids).await);
         all.append(&mut newcomers);
-        unnamed = count_unnamed(&second);
+        unnamed_count = count_unnamed(&second);
     }
 
     let mut report = json::Erased::default();
@@ -221,6 +243,7 @@ pub(crate) async fn erase(
         }
     }
     report.away.sort_by_key(|node| !members.contains(&node.id.0));
-    report.others_away = unnamed + report.away.drain(AWAY_LISTED_MAX.min(report.away.len())..).len() as u64;
+    report.others_away =
+        unnamed_count + report.away.drain(AWAY_LISTED_MAX.min(report.away.len())..).len() as u64;
     Ok(report)
 }

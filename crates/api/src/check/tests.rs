@@ -149,8 +149,11 @@ fn first_node(ring: Ring, live: fn(&mut Status, Duration)) -> Handle {
                         copies.any(|it| it.phase == RangePhase::NoQuorum && id.is_within(it.start, it.end));
                     if is_lost { Err(Failure::Unavailable) } else { Ok(Response::Value(None)) }
                 }
-                Request::Erase(to, _) if ring.contains_key(&to.id()) => {
-                    Ok(Response::Erasing(ringkeep_core::ErasureState::Ended(Default::default())))
+                Request::Erase(to, order) if ring.contains_key(&to.id()) => {
+                    assert!(order.ids.len() <= ringkeep_core::ERASED_KEYS_MAX);
+                    let set_aside = if order.is_of_memory { 0 } else { order.ids.len() as u32 };
+                    let erased = ringkeep_core::Erased { set_aside, ..Default::default() };
+                    Ok(Response::Erasing(ringkeep_core::ErasureState::Ended(erased)))
                 }
                 _ => Err(Failure::Unavailable),
             }
@@ -535,10 +538,19 @@ async fn a_node_that_has_altered_records_is_named_and_fails_no_check() {
 
 /// Erases a key in a ring of five whose runs are an hour old, unless `live` says otherwise. Gives the seconds too.
 async fn erase_while(live: fn(&mut Status, Duration)) -> (ringkeep_json::Erased, u64) {
+    erase_beside(&[], 1, live).await
+}
+
+async fn erase_beside(
+    shut_out: &[Id],
+    keys: u128,
+    live: fn(&mut Status, Duration),
+) -> (ringkeep_json::Erased, u64) {
     let mut ring = settled_ring(5, 5, 3);
     ring.values_mut().for_each(|it| it.vitals = Some(Vitals { seconds: 3600, ..Vitals::default() }));
     let (own, began) = (ring.values().next().unwrap().me.contact, Instant::now());
-    let erased = super::erase(&first_node(ring, live), own, vec![Id(1)], async { Vec::new() }).await;
+    let (ids, shut_out) = ((1..=keys).map(Id).collect(), shut_out.iter().copied().collect());
+    let erased = super::erase(&first_node(ring, live), own, ids, &shut_out, async { Vec::new() }).await;
     (erased.unwrap(), began.elapsed().as_secs())
 }
 
@@ -580,4 +592,21 @@ async fn an_erasure_is_not_complete_beside_a_node_or_gateway_that_its_first_walk
     assert_eq!(Vec::from_iter(erased.unfinished.iter().map(|it| &it.node.host)), ["host3"]);
 
     assert_eq!(erase_while(|it, _| it.gone_unnamed = 7).await.0.others_away, 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_keys_cost_an_erasure_one_wait_and_every_node_has_them_all() {
+    let (erased, seconds) = erase_beside(&[], 2600, |it, _| it.left = vec![(Id(7), 1)]).await;
+    assert!((11..22).contains(&seconds), "{seconds}");
+    assert_eq!(Vec::from_iter(erased.done.iter().map(|it| it.set_aside)), [2600; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_counts_as_a_node_that_is_away_until_it_is_revoked() {
+    let recovered = |it: &mut Status, _| it.stock.epoch_max = (77 << 32) + 5;
+    let (erased, _) = erase_while(recovered).await;
+    assert!(matches!(&erased.away[..], [node] if node.is_stand_in()), "{erased:?}");
+    let revoked = [erased.away[0].id.0];
+    assert_eq!(erase_beside(&revoked, 1, recovered).await.0.away, []);
+    assert_eq!(erase_beside(&revoked, 1, |it, _| it.stock.epoch_max = 78 << 32).await.0.away.len(), 1);
 }

@@ -52,8 +52,6 @@ pub(super) struct Walk {
     pub seen: BTreeMap<Id, Seen>,
     /// The nodes that this one has met and knows to be revoked, whether or not they are still in the ring.
     pub revoked: BTreeSet<Id>,
-    /// Those that a notice shuts out by name.
-    pub shut_out: HashSet<Id>,
     /// The ID of the invitation that each node joined with, for those that this one has met.
     pub invitations: HashMap<Id, String>,
     /// The callers that anyone has heard lately, and that its table lacks. Each is as it was heard last.
@@ -64,7 +62,7 @@ pub(super) struct Walk {
     pub lost_counts: HashMap<Vec<Id>, u32>,
     /// The last incarnation in which anyone saw each node leave for good.
     pub left: HashMap<Id, u64>,
-    /// Every node that anyone's register misses, by the latest word on it, unless it is shut out. Some may be back.
+    /// Every node that anyone's register misses, by the latest word on it. Some may be back.
     pub gone: BTreeMap<Id, Neighbour>,
     /// Whether some node may have more guests than it named.
     pub lacks_guests: bool,
@@ -83,7 +81,6 @@ impl Walk {
             named: HashMap::new(),
             seen: BTreeMap::new(),
             revoked: BTreeSet::new(),
-            shut_out: HashSet::new(),
             invitations: HashMap::new(),
             guests: BTreeMap::new(),
             lost: BTreeMap::new(),
@@ -104,9 +101,6 @@ impl Walk {
             walk.invitations.insert(met.id, met.invitation.to_string());
             met.guest.into_iter().for_each(|guest| walk.note_guest(guest));
         }
-        // Without the list, those are only called away.
-        walk.shut_out = walk.node.shut_out_nodes().await.unwrap_or_default();
-        walk.gone.retain(|id, _| !walk.shut_out.contains(id));
         Ok(walk)
     }
 

@@ -4,8 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
-use futures_util::future::try_join_all;
-use ringkeep_core::{ERASED_KEYS_MAX, Erasure, ErasureState, Id, Request, Status};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ringkeep_core::{Erasure, ErasureState, Id, Request, Status};
 use ringkeep_json::{Blob, Erase, Erased};
 
 use super::Shared;
@@ -14,12 +14,15 @@ use crate::check;
 use crate::expected::{Measure, expect};
 use crate::service::{Service, check_key};
 
+const MEASURES_AT_ONCE: usize = 256;
+
 /// Those that have a record, and those that have none.
 async fn sort_out(service: &Service, keys: Vec<Blob>) -> Result<(Vec<Blob>, Vec<Blob>), Refusal> {
-    let measure = async |key: &Blob| {
-        expect::<Option<Measure>>(service.node.call(Request::Measure { key: key.0.clone() }).await)
-    };
-    let mut found = try_join_all(keys.iter().map(measure)).await?.into_iter();
+    let measure =
+        async |key: Bytes| expect::<Option<Measure>>(service.node.call(Request::Measure { key }).await);
+    let measures = Vec::from_iter(keys.iter().map(|key| key.0.clone()));
+    let found: Vec<_> = stream::iter(measures).map(measure).buffered(MEASURES_AT_ONCE).try_collect().await?;
+    let mut found = found.into_iter();
     Ok(keys.into_iter().partition(|_| found.next().flatten().is_some()))
 }
 
@@ -34,8 +37,8 @@ async fn sort_out(service: &Service, keys: Vec<Blob>) -> Result<(Vec<Blob>, Vec<
     ))]
 pub(super) async fn erase(State(service): Shared, body: Bytes) -> Result<Json<Erased>, Refusal> {
     let Erase { keys } = parse_json(&service, &body).await?;
-    if keys.len() > ERASED_KEYS_MAX {
-        let detail = format!("erase at most {ERASED_KEYS_MAX} keys at a time");
+    if keys.len() > Erase::KEYS_MAX {
+        let detail = format!("erase at most {} keys at a time", Erase::KEYS_MAX);
         return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
     }
     keys.iter().try_for_each(|key| check_key(&key.0))?;
@@ -56,7 +59,7 @@ pub(super) async fn erase(State(service): Shared, body: Bytes) -> Result<Json<Er
     let ids = absent.iter().map(|key| Id::of_key(&key.0)).collect();
     let find_present =
         async { sort_out(&service, absent).await.map(|(present, _)| present).unwrap_or_default() };
-    let mut erased = check::erase(node, own, ids, find_present).await?;
+    let mut erased = check::erase(node, own, ids, &node.shut_out_nodes().await?, find_present).await?;
     present.append(&mut erased.present);
     Ok(Json(Erased { present, ..erased }))
 }

@@ -109,6 +109,13 @@ pub struct Stock {
     pub cached: Option<Vec<Span>>,
 }
 
+impl Stock {
+    /// A number for the latest that the node knows of, in any range. A later one has a higher, and zero is none.
+    pub fn latest_recovery(&self) -> u32 {
+        (self.epoch_max / super::recovery::RECOVERY_LEAP) as u32
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Lost {
     #[n(0)]
