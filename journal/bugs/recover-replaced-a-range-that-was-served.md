@@ -2,7 +2,7 @@
 
 **Found by** a second reading of a limit, and by a model of [the rule that counted sides](../decisions/only-the-larger-side-recovers.md). Both were known issues, shown on real processes.
 
-An independent test of the operator's tools then found a worse form: three emptied nodes of ten missed nobody behind their cut, and their recovery emptied the whole ring, 2 times of 2.
+An independent test of the operator's tools then found a worse form: three emptied nodes of ten missed nobody behind their cut, and their recovery emptied the whole ring, 2 times of 2. So did three hosts of 13 pass for the larger side, as one ran ten nodes.
 
 **How it showed.** `recover --yes` exited 0 on the larger side of a cut, for a range whose quorum was on the smaller. So it did on the smaller side, once newcomers had made that the larger.
 The old members went on serving old records. Their acknowledged puts were set aside when the cut healed.
