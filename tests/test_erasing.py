@@ -363,14 +363,21 @@ def test_a_holder_whose_neighbours_all_lost_their_disks_keeps_erase_from_exiting
             run("rm", "-r", lab.folder / f"n{index}/store")
     for index in range(3):
         lab.start(index, f"--join={lab.nodes[(index + 1) % 3].peer_addr}")
-    wait_for(lambda: is_listening(node) and node.http("GET", "/v1/check").json.get("nodes") == 3, "a ring", 60)
+    wait_for(
+        lambda: is_listening(node) and node.http("GET", "/v1/check").json.get("nodes") == 3, "a ring", 60
+    )
     assert command(node, "recover", f"--data={lab.founder}", "--yes", "--gone=all").returncode == 0
     wait_for(lambda: is_sound(node, 3), "a sound ring", 60)
 
     (stand_in,) = erase(node, TAKEDOWN, exit_code=4)["away"]
-    assert f"revoke node {stand_in['id']} --now --unseen".encode() in command(node, "erase", TAKEDOWN[0]).stdout
+    assert (
+        f"revoke node {stand_in['id']} --now --unseen".encode() in command(node, "erase", TAKEDOWN[0]).stdout
+    )
     for gone in (holder, stand_in["id"]):
-        assert command(node, "revoke", "node", gone, "--now", "--unseen", f"--data={lab.founder}").returncode == 0
+        assert (
+            command(node, "revoke", "node", gone, "--now", "--unseen", f"--data={lab.founder}").returncode
+            == 0
+        )
     assert erase(node, TAKEDOWN)["away"] == []
 
 
