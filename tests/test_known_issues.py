@@ -142,32 +142,6 @@ def test_a_pipeline_of_additions_to_one_set_is_served(lab: Lab) -> None:
         assert replies == 200 * [1]
 
 
-def sent(node: Node) -> int:
-    series = b"\nringkeep_peer_sent_bytes_total "
-    return int(node.http("GET", "/metrics").body.split(series)[1].split()[0])
-
-
-def test_a_long_set_through_a_home_uplink_is_sent_once(lab: Lab) -> None:
-    """Each try has a new gateway, which has no reading of an orderer's clock."""
-    value = os.urandom(1_000_000)
-    lab.form(3)
-    for index in range(8):
-        gateway = lab.add("--gateway")
-        wait_for(gateway.is_ready, "the gateway", 30)
-        lab.emulate(wan=internet(10, 100), bad_lines={gateway.peer_addr.split(":")[1]: {"kbit_s": 5000}})
-        before, refusal = sent(gateway), ""
-        with closing(gateway.redis(socket_timeout=30)) as client:
-            try:
-                client.set(f"k{index}", value)
-            except redis.ResponseError as error:
-                refusal = str(error)
-        # The metrics lag by up to a second.
-        time.sleep(1.5)
-        copies = (sent(gateway) - before) / len(value)
-        with the_bug():
-            assert copies < 1.5 or "too few of the key's replicas" not in refusal, f"try {index}"
-
-
 @contextmanager
 def ring_on_one_processor(folder: Path, **network: object) -> Iterator[int]:
     """Its process, in a network namespace of its own, as a flood uses up ports."""

@@ -1,7 +1,9 @@
-"""A get of a long value is served if the lines can carry it in time, and is otherwise told why not."""
+"""A get or a put of a long value is served if the lines can carry it in time, and is otherwise told why not."""
 
+import os
 import subprocess
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -85,3 +87,28 @@ def test_a_value_that_a_slow_line_can_carry_comes_once(lab: Lab, headers: dict[s
 
     # On a busy machine a source may be late with its first byte, and is then rightly replaced.
     assert any(map(comes_once, keys))
+
+
+def sent(node: Node) -> int:
+    series = b"\nringkeep_peer_sent_bytes_total "
+    return int(node.http("GET", "/metrics").body.split(series)[1].split()[0])
+
+
+def test_a_long_set_through_a_home_uplink_is_sent_once(lab: Lab) -> None:
+    """Each try has a new gateway, which has no reading of an orderer's clock."""
+    value = os.urandom(1_000_000)
+    lab.form(3)
+    for index in range(8):
+        gateway = lab.add("--gateway")
+        wait_for(gateway.is_ready, "the gateway", 30)
+        lab.emulate(wan=internet(10, 100), bad_lines={gateway.peer_addr.split(":")[1]: {"kbit_s": 5000}})
+        before, refusal = sent(gateway), ""
+        with closing(gateway.redis(socket_timeout=30)) as client:
+            try:
+                client.set(f"k{index}", value)
+            except redis.ResponseError as error:
+                refusal = str(error)
+        # The metrics lag by up to a second.
+        time.sleep(1.5)
+        copies = (sent(gateway) - before) / len(value)
+        assert copies < 1.5 or "too few of the key's replicas" not in refusal, f"try {index}"

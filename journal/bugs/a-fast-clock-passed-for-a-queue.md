@@ -20,4 +20,9 @@ A bound that always holds made three other tests miss their figures, of jitter, 
 
 **Test.** `a_clock_that_is_slewed_does_not_pass_for_a_queue`, in the flows' model. Without the fix, none of its eight values arrives at 8.3%.
 
-**Cost.** 32 bytes for each path. A receiver's clock that runs slow still hides part of a queue: at 8.3% and 300 ms, the uplink's wait is 139 ms at p99, against about 50.
+**Cost.** 32 bytes for each path.
+
+## A slow clock hid a queue
+
+That fix left the other direction. At 8.3% slow and 300 ms, the uplink's wait was 139 ms at p99, against about 50, as a bound can't add to a queue.
+Once the drift is over 0.1 s, which no jitter passes for, the round trip alone now counts. The same test now allows 80 ms, where it allowed 200. It costs such a path what the last row of the table shows.

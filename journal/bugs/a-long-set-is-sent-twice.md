@@ -1,7 +1,5 @@
 # A long `SET` through a home uplink is sent twice, and then refused
 
-**Open.** No fix has been tried.
-
 **Found by** [an independent test of long values](../figures/independent-tests-of-the-speed-changes.md), on real processes. 0.5.0 brought it in.
 
 **How it showed.** The ring was idle and sound, and a gateway's uplink was 5 Mbit/s. One client set one value of 1 MB at a time over Redis. The value reached its orderer in 1.7 s of the 4, and was then sent again whole.
@@ -24,10 +22,12 @@ After 3.5 s the client got `-TRYAGAIN too few of the key's replicas answered in 
 
 `date_again` then sends the whole value once more, and that copy comes too late. By reading, the same befalls HTTP puts and bundles that take about 6 to 8 s to send, and any short `Ringkeep-Timeout`.
 
-**The fix to try.** Have `Target::expiry` fetch a reading before a write whose sending takes much of its time. That costs such a write a round trip, and needs no new message.
-The other way is to let the orderer keep the value while the write is dated again, which takes a new message and its memory. Neither may let a write begin after its deadline.
+**Fix.** `Target::expiry` fetches a reading if twice the date's error and the time to send come to more than is left. That time is the longer of the transport's estimate and the budget's, as a new node's transport guesses 10 Mbit/s.
+A reading binds a write as before, so no rule changed. The other way was to let the orderer keep the value while the write is dated again, which takes a new message and its memory.
 
-**Test.** `test_a_long_set_through_a_home_uplink_is_sent_once`, in `tests/test_known_issues.py`, is expected to fail. It counts only that refusal, and only after the gateway has sent the value at least one and a half times.
+**Cost.** A round trip, at most once in 3 s for each orderer, for a Redis write from about 400 KB, and a shorter one on a line that is known to be slow.
+
+**Test.** `test_a_long_set_through_a_home_uplink_is_sent_once`, in `tests/test_slow_lines.py`. It counts only that refusal, and only after the gateway has sent the value at least one and a half times.
 It tries up to eight new gateways. The first showed the bug in 48 runs of 48, in about 11 s each, 12 of them on two crowded cores. At 10 Mbit/s it passed, in one run.
 
 A first draft kept one gateway, as the finder's case does. On the emulated line only its first set of 12 failed at 5 Mbit/s, and of 11 at 4.5. The finder's line was the kernel's, and the difference is not traced.

@@ -16,6 +16,7 @@ In that sitting, one of six gets on a downlink of 2.7 Mbit/s also drew a second 
 **Cost.** Where the members are slow, or a new flow is starved on a full line, a failing get may have four copies sent, and not two.
 
 **Left.** If one slow holder sends and the others are asked and stay silent, the answer is `unavailable`. Nothing then shows whose line is slow, and another try may do.
+`a_line_is_not_blamed_while_only_one_source_has_sent` holds it to that. A later reading found no better answer: clients stop retrying at `slow_line`, and the silent holders may have fast lines that were only full.
 
 **Tests.** `a_second_source_that_is_slower_still_is_no_sign_of_a_full_line`, `slow_lines_are_named_once_enough_holders_have_sent` and `test_a_lone_nodes_line_is_named_too`.
 On real processes, the finder's cases now serve 30 of 30 gets, and name the line 5 times of 5. Those of the two earlier bugs serve 20 of 20 and 18 of 18.

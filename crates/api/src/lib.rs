@@ -4,6 +4,7 @@ mod access;
 mod alarms;
 mod args;
 mod arrival;
+mod bundle;
 mod check;
 mod credentials;
 mod endings;

@@ -2,7 +2,7 @@
 //!
 //! Each key has a lane of steps. A write runs alone, at the head of its lane. Gets overlap, and one
 //! that may have overtaken the get before it is made again, unless their ranks rule that out. Neighbours that are still
-//! waiting may [merge](Merged).
+//! waiting may [merge](Merged). A [`Bundle`] needs no lane, and is otherwise one call like any write.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::pin::Pin;
@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::time::{Sleep, sleep};
 
+use crate::bundle::Bundle;
 use crate::endings::Endings;
 use crate::expected::Measure;
 use crate::memory::Pool;
@@ -70,7 +71,7 @@ impl Action {
         }
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         match self {
             Action::Write(write) => write.change.payload_len(),
             _ => 0,
@@ -159,7 +160,11 @@ pub(crate) struct Sequencer {
     due: VecDeque<usize>,
     /// Lanes whose writes wait for others' bytes.
     crowded: VecDeque<usize>,
-    /// The last call that had begun when one last had to.
+    /// Those that have yet to start.
+    bundles: VecDeque<Bundle>,
+    /// The writes in those, and in bundles that run and are not stuck.
+    bundled: usize,
+    /// The last call that had begun when a write last had to wait.
     crowded_after: u64,
     mailbox: Mailbox,
     /// By their serials.
@@ -200,6 +205,8 @@ impl Sequencer {
             lane_of: HashMap::new(),
             due: VecDeque::new(),
             crowded: VecDeque::new(),
+            bundles: VecDeque::new(),
+            bundled: 0,
             crowded_after: 0,
             mailbox: Mailbox::default(),
             running: FxHashMap::default(),
@@ -233,8 +240,10 @@ impl Sequencer {
             && self.write_window.may_take_more(self.writing_bytes, self.waiting_bytes)
     }
 
-    pub fn keys_in_hand(&self) -> usize {
-        self.lanes.len()
+    /// As how many keys its work in hand counts. A bundled write takes less of the node's memory and time. One that is
+    /// stuck takes none of its time, and the node bounds those by their ranges.
+    pub fn load(&self) -> usize {
+        self.lanes.len() + self.bundled.div_ceil(2)
     }
 
     /// If stuck calls hold the client up, since when it has been served nothing.
@@ -277,9 +286,7 @@ impl Sequencer {
         let must_queue = action.max_age_mut().is_none_or(|it| it.is_zero());
         if is_overdue || must_queue && self.service.node.is_too_busy_for(&deadline) {
             let refusal = Err(if is_overdue { Failure::Overdue } else { Failure::Overloaded });
-            let refusal = self.endings.settle(&action, deadline, refusal);
-            self.service.metrics.record(action.operation(), &refusal, deadline.arrived.elapsed());
-            return self.answers.push_back((tag, refusal));
+            return self.answer(tag, &action, deadline, refusal);
         }
         let lane = *self.lane_of.entry(action.key().clone()).or_insert_with_key(|key| {
             self.lanes.insert(Lane { key: key.clone(), steps: VecDeque::with_capacity(1), last_read: None })
@@ -304,6 +311,22 @@ impl Sequencer {
         steps.push_back(Step { swap: is_swap.then(Box::default), ..Step::new(merged, permit) });
     }
 
+    pub fn submit_bundle(&mut self, bundle: Bundle) {
+        self.unanswered += bundle.writes.len();
+        if self.service.node.is_too_busy_for(&bundle.deadline) {
+            return self.finish_bundle(bundle, Err(Failure::Overloaded), false);
+        }
+        self.bundled += bundle.writes.len();
+        self.bundles.push_back(bundle);
+    }
+
+    /// For a command that is in no lane.
+    fn answer(&mut self, tag: Tag, action: &Action, deadline: Deadline, answer: Answer) {
+        let answer = self.endings.settle(action, deadline, answer);
+        self.service.metrics.record(action.operation(), &answer, deadline.arrived.elapsed());
+        self.answers.push_back((tag, answer));
+    }
+
     /// Its gets that have yet to start will be refused.
     pub fn abandon(&mut self, command: u64) {
         self.abandoned.insert(command);
@@ -320,6 +343,7 @@ impl Sequencer {
                 self.unanswered -= 1;
                 return Poll::Ready(Some(answer));
             }
+            self.start_bundles();
             while self.running.len() - self.stuck < self.window()
                 && let Some(lane) = self
                     .crowded
@@ -352,6 +376,7 @@ impl Sequencer {
                 // The caller may have room for more now.
                 cx.waker().wake_by_ref();
                 self.writing_bytes -= call.bytes;
+                self.bundled -= call.work.bundled();
                 self.write_window.narrow(call.bytes);
                 self.are_all_stuck |= self.served_at <= call.since;
                 // Gets that bring nothing must not keep the window as narrow as the first guess.
@@ -367,9 +392,35 @@ impl Sequencer {
         Poll::Ready(())
     }
 
+    fn start_bundles(&mut self) {
+        while let Some(bundle) = self.bundles.pop_front_if(|_| self.write_window.has_room(self.writing_bytes))
+        {
+            self.begin_call(bundle.request(), bundle.deadline, bundle.bytes(), Work::Bundle(bundle.into()));
+        }
+        if !self.bundles.is_empty() {
+            self.crowded_after = self.serial;
+        }
+    }
+
+    /// It gets the next serial.
+    fn begin_call(&mut self, request: Request, deadline: Deadline, bytes: usize, work: Work) {
+        self.serial += 1;
+        self.writing_bytes += bytes;
+        let reply = self.mailbox.reply_to(self.serial, deadline.answer_by);
+        let unanswered = self.service.node.begin(request, deadline, reply);
+        let since = Moment::now();
+        let call = Call { work, since, expiry: deadline.answer_by, bytes, is_stuck: false, unanswered };
+        if self.alarm.as_ref().is_none_or(|(rings_at, _)| call.look_at(since) < *rings_at) {
+            self.alarm = Some(alarm_at(call.look_at(since)));
+        }
+        self.running.insert(self.serial, call);
+    }
+
     fn start(&mut self, at: usize) {
-        let Some(lane) = self.lanes.get_mut(at) else { return };
-        for (place, step) in lane.steps.iter_mut().enumerate() {
+        for place in 0.. {
+            let Some(step) = self.lanes.get_mut(at).and_then(|lane| lane.steps.get_mut(place)) else {
+                return;
+            };
             let is_get = step.merged.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
                 let bytes = step.merged.action.bytes();
@@ -389,19 +440,10 @@ impl Sequencer {
                     self.crowded_after = self.serial;
                     return self.crowded.push_back(at);
                 }
-                self.serial += 1;
                 self.waiting_bytes -= bytes;
-                self.writing_bytes += bytes;
-                (step.state, step.overlapped) = (State::Running { serial: self.serial }, place > 0);
-                let (deadline, expiry) = (step.merged.deadline, step.merged.deadline.answer_by);
-                let reply = self.mailbox.reply_to(self.serial, expiry);
-                let unanswered = self.service.node.begin(step.request(), deadline, reply);
-                let since = Moment::now();
-                let call = Call { lane: at, since, expiry, bytes, is_stuck: false, unanswered };
-                if self.alarm.as_ref().is_none_or(|(rings_at, _)| call.look_at(since) < *rings_at) {
-                    self.alarm = Some(alarm_at(call.look_at(since)));
-                }
-                self.running.insert(self.serial, call);
+                (step.state, step.overlapped) = (State::Running { serial: self.serial + 1 }, place > 0);
+                let (request, deadline) = (step.request(), step.merged.deadline);
+                self.begin_call(request, deadline, bytes, Work::Lane(at));
             }
             if !is_get {
                 break;
@@ -411,8 +453,7 @@ impl Sequencer {
 
     /// An answer that comes after its call has expired is dropped.
     fn finish(&mut self, serial: u64, answer: Option<Answer>) {
-        let Some(Call { lane: at, since, bytes, is_stuck, unanswered, .. }) = self.running.remove(&serial)
-        else {
+        let Some(Call { work, since, bytes, is_stuck, unanswered, .. }) = self.running.remove(&serial) else {
             return;
         };
         let (answer, rank) = match answer.unwrap_or(Err(unanswered)).map(Response::split_rank) {
@@ -423,7 +464,10 @@ impl Sequencer {
         let took = now - since;
         match is_stuck {
             true => self.stuck -= 1,
-            false => self.writing_bytes -= bytes,
+            false => {
+                (self.writing_bytes, self.bundled) =
+                    (self.writing_bytes - bytes, self.bundled - work.bundled())
+            }
         }
         self.write_window.note(bytes, took, answer.is_ok(), serial <= self.crowded_after);
         if self.running.is_empty() {
@@ -436,10 +480,14 @@ impl Sequencer {
         self.has_read_a_value |= value_bytes(&answer) > 0;
         self.value_bytes = value_bytes(&answer).max(self.value_bytes - self.value_bytes / 8);
         // It has waited in vain for a line that this client's other values fill, and those make room as they end.
-        let is_crowded_out = answer == Err(Failure::Overloaded)
-            && bytes >= CROWDING_BYTES_MIN
+        let was_crowded = bytes >= CROWDING_BYTES_MIN
             && took >= CROWDED_WAIT_MIN
             && (self.writing_bytes > 0 || self.served_at > since);
+        let at = match work {
+            Work::Lane(at) => at,
+            Work::Bundle(bundle) => return self.finish_bundle(*bundle, answer, was_crowded),
+        };
+        let is_crowded_out = was_crowded && answer == Err(Failure::Overloaded);
         let mut steps = self.lanes.get_mut(at).into_iter().flat_map(|lane| &mut lane.steps);
         if let Some(step) =
             steps.find(|step| matches!(step.state, State::Running { serial: own } if own == serial))
@@ -466,6 +514,23 @@ impl Sequencer {
             self.value_bytes = self.value_bytes.max(value_bytes(&answer));
             (step.state, step.rank) = (State::Answered(answer), rank);
             self.deliver(at, now);
+        }
+    }
+
+    /// Its writes that were crowded out begin again, as a bundle.
+    fn finish_bundle(&mut self, bundle: Bundle, answer: Answer, was_crowded: bool) {
+        let (deadline, mut writes) = (bundle.deadline, Vec::new());
+        let may_wait = was_crowded && !deadline.is_too_late();
+        for ((tag, action), answer) in bundle.share(answer) {
+            self.service.lookout.note(action.key(), &answer);
+            match answer {
+                Err(Failure::Overloaded) if may_wait => writes.push((tag, action)),
+                answer => self.answer(tag, &action, deadline, answer),
+            }
+        }
+        if !writes.is_empty() {
+            self.bundled += writes.len();
+            self.bundles.push_front(Bundle { writes, deadline });
         }
     }
 
@@ -504,9 +569,21 @@ impl Sequencer {
     }
 }
 
+enum Work {
+    /// A step of the lane at that place.
+    Lane(usize),
+    Bundle(Box<Bundle>),
+}
+
+impl Work {
+    fn bundled(&self) -> usize {
+        if let Work::Bundle(bundle) = self { bundle.writes.len() } else { 0 }
+    }
+}
+
 /// A request that is with the node.
 struct Call {
-    lane: usize,
+    work: Work,
     since: Moment,
     expiry: Moment,
     bytes: usize,

@@ -6,7 +6,7 @@ mod common;
 use std::time::{Duration, Instant};
 
 use common::{exchange, start};
-use ringkeep_core::{Boot, Record, Response, Version};
+use ringkeep_core::{Boot, Failure, Record, Response, Version, Written};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::sleep;
 
@@ -77,4 +77,35 @@ async fn an_overtaken_get_that_never_ends_stops_no_later_command() {
         stream.read_line(&mut replies).await.unwrap();
     }
     assert_eq!((&*replies, third.is_closed()), (":1\r\n:1\r\n:1\r\n+PONG\r\n", false));
+}
+
+#[tokio::test]
+async fn a_batchs_bundles_begin_a_few_at_a_time_and_again_if_they_are_crowded_out() {
+    let (ports, value, began) = (start(&[]), "x".repeat(1000), Instant::now());
+    ports.inbox.lock().unwrap().set_ranges_for_bundles(1);
+    let records =
+        Vec::from_iter((0..1000).map(|n| serde_json::json!({"key": n.to_string(), "value": value})));
+    let body = serde_json::json!({ "records": records }).to_string();
+    let head = format!("POST /v1/batch/put HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}", body.len());
+    let reply = tokio::spawn(exchange(ports.http, format!("{head}\r\n\r\n{body}")));
+    while ports.archive.lock().unwrap().bundles.len() < 3 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    sleep(Duration::from_millis(100)).await;
+    // Three at first, and at most as many more each time that those have been stuck for half a second.
+    let begun = ports.archive.lock().unwrap().bundles.len() as u128;
+    assert!(begun <= 3 + 3 * (began.elapsed().as_millis() / 500), "{begun}");
+
+    let written =
+        Written { applied: true, version: None, existed: Some(false), previous: None, edited: None };
+    let mut answered = 0;
+    while !reply.is_finished() {
+        for (writes, reply) in std::mem::take(&mut ports.archive.lock().unwrap().bundles) {
+            answered += 1;
+            let served = Response::Bundle(vec![Ok(Response::Written(written.clone())); writes]);
+            reply.send(if answered == 2 { Err(Failure::Overloaded) } else { Ok(served) });
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!((reply.await.unwrap().matches(r#""status":201"#).count(), answered), (1000, 12));
 }

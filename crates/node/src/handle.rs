@@ -181,6 +181,10 @@ impl Inbox {
         self.board.is_catching_up.store(is_catching_up, Ordering::Relaxed);
     }
 
+    pub fn set_ranges_for_bundles(&self, ranges: usize) {
+        self.board.ranges_for_bundles.store(ranges, Ordering::Relaxed);
+    }
+
     pub fn update_report(&self, update: impl FnOnce(&mut Report)) {
         self.board.update(update);
     }

@@ -171,3 +171,45 @@ fn each_write_of_a_bundle_takes_effect_once_whichever_messages_are_late_in_which
     let upsets = [Upset::Nothing, Upset::OrdererDies, Upset::MemberLeaves, Upset::RangeSplits];
     upsets.into_iter().try_for_each(|upset| (0..16).try_for_each(|held| hold_back(held, upset)))
 }
+
+/// Two neighbours of eight have died, at three copies. Returns keys of the range that they have stopped, and of the one
+/// that follows it.
+fn beside_a_dead_range(keys: usize) -> Checked<(Ring, Vec<String>, Vec<String>)> {
+    let settings =
+        Settings { replicas: 3, table_capacity: 100, latency: Latency::Flat(MS), ..Settings::default() };
+    let mut ring = Ring::formed(0, settings, 0..8)?;
+    let [lost, sound] = [3, 4].map(|m| Vec::from_iter(ring.keys_of(m).take(keys)));
+    (3..5).for_each(|m| ring.world.destroy(m));
+    ring.run_for(30 * SECOND)?;
+    assert!(ring.put(ENTRY, &lost[0])?.is_err() && ring.put(ENTRY, &sound[0])?.is_ok());
+    ring.run_for(10 * SECOND)?;
+    Ok((ring, lost, sound))
+}
+
+#[test]
+fn a_bundle_that_begins_in_a_dead_range_fails_no_key_of_the_next() -> Checked {
+    let (mut ring, lost, sound) = beside_a_dead_range(20)?;
+    // The table takes both for one range, and its survivor would take a bundle apart.
+    ring.world.screen(5..6, is!(Orderer(Submit(submit)) if submit.command.writes().count() > 20));
+    let puts = ring.begin_bundle(ENTRY, &[lost, sound].concat());
+    let served = Vec::from_iter(ring.wait_for(&puts)?.iter().map(Result::is_ok));
+    assert_eq!(served, [[false; 20], [true; 20]].concat());
+    Ok(())
+}
+
+#[test]
+fn bundles_for_a_dead_range_count_as_their_writes_and_the_excess_is_refused_at_once() -> Checked {
+    let (mut ring, lost, sound) = beside_a_dead_range(200)?;
+    let (keys, mut puts) = ([lost, sound[..5].to_vec()].concat(), Vec::new());
+    for _ in 0..40 {
+        puts.extend(ring.begin_bundle(ENTRY, &keys));
+        puts.iter().rev().take(keys.len()).for_each(|put| ring.watch(*put));
+        ring.run_for(100 * MS)?;
+    }
+    let answers = Vec::from_iter(puts.iter().map(|put| ring.take_watched(*put)));
+    let waiting = answers.iter().filter(|it| it.is_none()).count();
+    assert!((3000..4500).contains(&waiting), "{waiting}");
+    let last = &answers[answers.len() - keys.len()..];
+    assert_eq!(last.iter().flatten().filter(|it| it.is_ok()).count(), 5);
+    Ok(())
+}

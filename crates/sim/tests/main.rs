@@ -42,6 +42,7 @@ mod seeds;
 mod shared_checks;
 mod shared_room;
 mod slow_disks;
+mod slow_lines;
 mod snapshots;
 mod sole_copies;
 mod storms;

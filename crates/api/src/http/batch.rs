@@ -17,7 +17,7 @@ use ringkeep_node::Deadline;
 use tokio::time::timeout;
 
 use super::ages::{AgeHeader, age_header, max_age_in, seconds_of};
-use super::bundles::Bundles;
+use super::bundles::sort_out;
 use super::conditions::parse_version;
 use super::described::ReadParams;
 use super::keys::{put_status, valid_key};
@@ -26,6 +26,7 @@ use super::refusal::parse_json;
 use super::sets::{change_of, patched};
 use super::tries::Tries;
 use super::{Due, Permitted, Shared};
+use crate::bundle::Bundle;
 use crate::expected::{Dated, expect};
 use crate::metrics::Operation;
 use crate::permit::Permit;
@@ -221,21 +222,13 @@ fn refuse_all(service: &Service, actions: impl Iterator<Item = Result<Action, Re
 fn poll_answer(
     cx: &mut Context<'_>,
     sequencer: &mut Sequencer,
-    bundles: &mut Bundles,
     stint: &mut Stint,
 ) -> Poll<Option<(u32, Answer)>> {
-    let bundled = bundles.poll_answer(cx);
-    if let Poll::Ready(Some(_)) = bundled {
-        return bundled;
+    let polled = sequencer.poll_answer(cx);
+    if polled.is_pending() {
+        *stint = Stint::default();
     }
-    match sequencer.poll_answer(cx) {
-        Poll::Ready(None) => bundled,
-        Poll::Ready(Some(((_, place), answer))) => Poll::Ready(Some((place, stint.check(answer)))),
-        Poll::Pending => {
-            *stint = Stint::default();
-            Poll::Pending
-        }
-    }
+    polled.map(|next| next.map(|((_, place), answer)| (place, stint.check(answer))))
 }
 
 /// `unseen` says of each write whether it may be a later try, unknown to its client.
@@ -265,24 +258,25 @@ async fn run(
     let (mut sequencer, mut items) = (Sequencer::for_batch(service), Vec::with_capacity(actions.len()));
     for (place, action) in actions.enumerate() {
         match action.and_then(|mut action| Ok(permit.admit(&mut action).map(|()| action)?)) {
-            Ok(action) => items.push((place as u32, action)),
+            Ok(action) => items.push(((0, place as u32), action)),
             Err(problem) => results[place] = failed(problem),
         }
     }
-    let (mut bundles, others) = Bundles::begin(service, items, deadline);
-    others.into_iter().for_each(|(place, action)| sequencer.submit((0, place), action, deadline, permit));
-    // Neither one slow item, nor many that wait behind their own key, may keep the whole batch's room.
-    let mut keep_room_for = |keys| drop(room.split(room.num_permits().saturating_sub(keys)));
-    keep_room_for(sequencer.keys_in_hand() + bundles.load());
+    let (bundles, others) = sort_out(items, service.node.ranges_for_bundles());
+    bundles.into_iter().for_each(|writes| sequencer.submit_bundle(Bundle { writes, deadline }));
+    others.into_iter().for_each(|(tag, action)| sequencer.submit(tag, action, deadline, permit));
+    let mut next_answer = |cx: &mut Context<'_>, stint: &mut Stint| {
+        let polled = poll_answer(cx, &mut sequencer, stint);
+        // Neither one slow item, nor many that wait behind their own key, may keep the whole batch's room.
+        drop(room.split(room.num_permits().saturating_sub(sequencer.load())));
+        polled
+    };
     let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
     let (mut turn_bytes, mut stint, mut prints) = (0, Stint::default(), Vec::new());
-    while let Some((place, answer)) =
-        poll_fn(|cx| poll_answer(cx, &mut sequencer, &mut bundles, &mut stint)).await
-    {
+    while let Some((place, answer)) = poll_fn(|cx| next_answer(cx, &mut stint)).await {
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
         results[place as usize] =
             outcome(answer).unwrap_or_else(|it| failed(if may_be_unseen { it.for_all_tries() } else { it }));
-        keep_room_for(sequencer.keys_in_hand() + bundles.load());
         left -= 1;
         lease.resize(left * BOOKKEEPING_BYTES + (results.len() - left) * size_of::<Outcome>());
         if left >= results.len() / 5 {

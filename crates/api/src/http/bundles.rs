@@ -1,15 +1,8 @@
 //! A batch's writes whose keys lie close together go to the node as one request, and on to their orderer as a bundle.
 
-use std::task::{Context, Poll, ready};
+use ringkeep_core::Id;
 
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
-use ringkeep_core::{Answer, Failure, Id, Request, Response};
-use ringkeep_node::{Call, Deadline};
-
-use crate::endings::Endings;
-use crate::sequencer::Action;
-use crate::service::Service;
+use crate::sequencer::{Action, Tag};
 
 /// Fewer writes gain less from a bundle than from the members' receipts.
 const WRITES_MIN: usize = 4;
@@ -17,11 +10,9 @@ const WRITES_MIN: usize = 4;
 const BYTES_MAX: usize = 96 << 10;
 /// The widest arc that `import` sends together. The node parts it where the ranges end, and a cut here would add another.
 const RANGES_MAX: u128 = 2;
-/// Bundles all begin at once, so a longer batch is left to its sequencer, which keeps to the line's pace.
-const BATCH_BYTES_MAX: usize = 1 << 20;
 
 /// An item of a batch, with its place there.
-pub(super) type Item = (u32, Action);
+pub(super) type Item = (Tag, Action);
 
 fn len_of(action: &Action) -> usize {
     let Action::Write(write) = action else { return 0 };
@@ -29,10 +20,9 @@ fn len_of(action: &Action) -> usize {
 }
 
 /// Returns the bundles, and the other items in their order. Those include all of a key that has several.
-fn sort_out(items: Vec<Item>, ranges: usize) -> (Vec<Vec<Item>>, Vec<Item>) {
+pub(super) fn sort_out(items: Vec<Item>, ranges: usize) -> (Vec<Vec<Item>>, Vec<Item>) {
     let may_share = |action: &Action| matches!(action, Action::Write(write) if write.may_be_bundled());
-    let bytes: usize = items.iter().map(|(_, action)| len_of(action)).sum();
-    if ranges == 0 || bytes > BATCH_BYTES_MAX || !items.iter().any(|(_, action)| may_share(action)) {
+    if ranges == 0 || !items.iter().any(|(_, action)| may_share(action)) {
         return (Vec::new(), items);
     }
     let mut order = Vec::from_iter(items.iter().zip(0..).map(|((_, it), at)| (Id::of_key(it.key()), at)));
@@ -60,72 +50,6 @@ fn sort_out(items: Vec<Item>, ranges: usize) -> (Vec<Vec<Item>>, Vec<Item>) {
     (bundles, items.into_iter().flatten().collect())
 }
 
-struct Running {
-    items: Vec<Item>,
-    call: Call,
-}
-
-impl Future for Running {
-    type Output = Vec<(Item, Answer)>;
-
-    fn poll(mut self: std::pin::Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let answers = match ready!(self.call.poll_unpin(cx)) {
-            Ok(Response::Bundle(answers)) if answers.len() == self.items.len() => answers,
-            Ok(_) => vec![Err(Failure::OutcomeUnknown); self.items.len()],
-            Err(failure) => vec![Err(failure); self.items.len()],
-        };
-        Poll::Ready(self.items.drain(..).zip(answers).collect())
-    }
-}
-
-pub(super) struct Bundles<'a> {
-    service: &'a Service,
-    deadline: Deadline,
-    endings: Endings,
-    running: FuturesUnordered<Running>,
-    answered: Vec<(Item, Answer)>,
-    keys_in_hand: usize,
-}
-
-impl Bundles<'_> {
-    /// Also returns the items that are in no bundle.
-    pub fn begin(service: &Service, items: Vec<Item>, deadline: Deadline) -> (Bundles<'_>, Vec<Item>) {
-        let node = &service.node;
-        let ranges = if node.is_too_busy_for(&deadline) { 0 } else { node.ranges_for_bundles() };
-        let (bundles, others) = sort_out(items, ranges);
-        let keys_in_hand = bundles.iter().map(Vec::len).sum();
-        let begin = |items: Vec<Item>| {
-            let write =
-                |(_, it): &Item| if let Action::Write(write) = it { Some(write.clone()) } else { None };
-            Running {
-                call: node.call_by(Request::Bundle(items.iter().filter_map(write).collect()), deadline),
-                items,
-            }
-        };
-        let (running, endings) = (bundles.into_iter().map(begin).collect(), Endings::new(node.clone()));
-        (Bundles { service, deadline, endings, running, answered: Vec::new(), keys_in_hand }, others)
-    }
-
-    /// As how many single writes those in hand count. Each takes less of the node's memory and time.
-    pub fn load(&self) -> usize {
-        self.keys_in_hand.div_ceil(2)
-    }
-
-    /// The next item's place and answer, in any order, or `None` once all have been given.
-    pub fn poll_answer(&mut self, cx: &mut Context<'_>) -> Poll<Option<(u32, Answer)>> {
-        if self.answered.is_empty() {
-            self.answered = ready!(self.running.poll_next_unpin(cx)).unwrap_or_default();
-        }
-        Poll::Ready(self.answered.pop().map(|((place, action), answer)| {
-            self.keys_in_hand -= 1;
-            self.service.lookout.note(action.key(), &answer);
-            let answer = self.endings.settle(&action, self.deadline, answer);
-            self.service.metrics.record(action.operation(), &answer, self.deadline.arrived.elapsed());
-            (place, answer)
-        }))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use ringkeep_core::{Change, Write};
@@ -137,8 +61,9 @@ mod tests {
         let put = |&(key, len): &(usize, usize)| {
             Action::Write(Write::new(key.to_string().into(), Change::Put(vec![0; len].into()), Vec::new()))
         };
-        let places = |items: Vec<Item>| Vec::from_iter(items.into_iter().map(|(place, _)| place));
-        let (bundles, others) = sort_out((0..).zip(puts.iter().map(put)).collect(), ranges);
+        let places = |items: Vec<Item>| Vec::from_iter(items.into_iter().map(|((_, place), _)| place));
+        let (bundles, others) =
+            sort_out((0..).map(|place| (0, place)).zip(puts.iter().map(put)).collect(), ranges);
         (bundles.into_iter().map(places).collect(), places(others))
     }
 
@@ -155,6 +80,6 @@ mod tests {
         let puts = |len| Vec::from_iter((0..500).map(|key| (key, len)));
         let counts = [(9, 1), (9, 20), (9, 20_000), (9, 0), (1000, 1), (3000, 1)]
             .map(|(len, ranges)| sorted_out(&puts(len), ranges).0.len());
-        assert_eq!(counts, [1, 10, 0, 0, 6, 0]);
+        assert_eq!(counts, [1, 10, 0, 0, 6, 16]);
     }
 }

@@ -36,6 +36,8 @@ pub struct Archive {
     pub unlistable: Option<Id>,
     /// Follows, and calls for the keys that start with `stuck`. Only a test answers them.
     pub stuck: Vec<ringkeep_node::Reply>,
+    /// With their writes' count. Only a test answers them.
+    pub bundles: Vec<(usize, ringkeep_node::Reply)>,
     /// Values that another client puts, one just after each get, under its key.
     pub rivals: Vec<Bytes>,
     pub is_of_0_2_0: bool,
@@ -153,6 +155,10 @@ pub fn start(flags: &[&str]) -> Ports {
         {
             if let Request::Follow(_) = request {
                 archive.lock().unwrap().stuck.push(reply);
+                continue;
+            }
+            if let Request::Bundle(writes) = request {
+                archive.lock().unwrap().bundles.push((writes.len(), reply));
                 continue;
             }
             if let Request::Get { key }

@@ -255,9 +255,17 @@ impl Context {
         }
     }
 
+    /// How long a message of that length would wait in the transport, by the quicker of the ways that it would take. A
+    /// direct path that is cut holds all that it was given.
+    pub fn wait_before(&self, to: &Contact, len: usize) -> Duration {
+        let by_detour = self.links.detour(to.id(), self.now).map(|via| self.uplink.wait_before(&via, len));
+        self.uplink.wait_before(to, len).min(by_detour.unwrap_or(Duration::MAX))
+    }
+
     /// Whether an answer may carry so many bytes of a value. If not, it would come too late, and make others late.
+    /// Answers fill only half of the queue, so that a key that many read leaves room for writes.
     pub fn has_room_for_value(&self, to: &Contact, len: usize) -> bool {
-        to.key == self.me.contact.key || self.uplink.has_room(to, len)
+        to.key == self.me.contact.key || self.wait_before(to, len) <= uplink::QUEUE_TIME_MAX / 2
     }
 
     /// What to allow, before sending them again, for copies of a message that have just been sent.

@@ -82,6 +82,11 @@ impl Uplink {
         self.outflows.iter().any(|it| it.to == peer && !it.values.is_empty())
     }
 
+    /// Whether a value of at least that length has yet to be acknowledged.
+    pub(crate) fn holds_one_of(&self, len: usize) -> bool {
+        self.outflows.iter().flat_map(|it| &it.values).any(|it| it.len >= len)
+    }
+
     fn on_uplink_ahead_of(&self, len: usize) -> usize {
         let share = |outflow: &Outflow| match outflow.way {
             Way::Uplink => outflow.ahead_of(len),
@@ -93,6 +98,17 @@ impl Uplink {
 
     fn first_way(&self, to: &Contact) -> Way {
         if self.is_loopback_local && to.addr.ip().is_loopback() { Way::Local } else { Way::Uplink }
+    }
+
+    /// Bytes a second of values for a peer. `None` if no line is known to limit them.
+    pub(crate) fn rate_to(&self, to: &Contact) -> Option<u64> {
+        let own = self.outflows.iter().find(|it| it.to == to.id());
+        let rate = match own.map_or(self.first_way(to), |it| it.way) {
+            Way::Uplink => self.values.rate,
+            Way::HeldBack(rate) => rate.min(self.values.rate),
+            Way::Local => 0,
+        };
+        (rate > 0).then_some(rate)
     }
 
     /// How long a message of that length would wait in the transport before it began to leave for a peer.
@@ -111,11 +127,6 @@ impl Uplink {
             Way::HeldBack(rate) => on_uplink.max(time_for(ahead, rate)),
             Way::Local => Duration::ZERO,
         }
-    }
-
-    /// For an answer. Those fill only half of the queue, so that a key that many read leaves room for writes.
-    pub(crate) fn has_room(&self, to: &Contact, len: usize) -> bool {
-        self.wait_before(to, len) <= QUEUE_TIME_MAX / 2
     }
 
     /// Counts a message that is being sent, as the next may be decided before the transport has this one.
@@ -174,7 +185,8 @@ mod tests {
     #[test]
     fn a_queue_shuts_out_only_the_values_that_would_wait_behind_it() {
         let room = |uplink: Uplink| {
-            [(1, MIB), (2, MIB), (1, 8_000)].map(|(to, len)| uplink.has_room(&peer(to), len))
+            [(1, MIB), (2, MIB), (1, 8_000)]
+                .map(|(to, len)| uplink.wait_before(&peer(to), len) < QUEUE_TIME_MAX)
         };
         assert_eq!(room(uplink(Way::Uplink, 2)), [false, false, true]);
         assert_eq!(room(uplink(Way::HeldBack(100_000), 1)), [false, true, true]);
@@ -186,7 +198,7 @@ mod tests {
     fn a_value_waits_behind_others_of_its_length_whatever_their_messages_add() {
         let mut line = uplink(Way::Uplink, 0);
         line.outflows[0].values = vec![Unsent { len: 8_300, left: 8_300 }; 200];
-        assert!(!line.has_room(&peer(1), 8_000));
+        assert!(line.wait_before(&peer(1), 8_000) > QUEUE_TIME_MAX);
     }
 
     #[test]

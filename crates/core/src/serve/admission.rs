@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::Due;
 use crate::serve::Env;
-use crate::serve::stuck::Stuck;
+use crate::serve::stuck::{Load, Stuck};
 use crate::serve::write::Target;
 use crate::types::{Failure, Hold, Id, Request, Ticket, ms};
 use crate::wire::Class;
@@ -95,7 +95,7 @@ struct Begun {
     room: Room,
     period: u64,
     key: Option<Id>,
-    len: usize,
+    load: Load,
     /// Across an internet, where an orderer combines a key's writes.
     is_combinable: bool,
 }
@@ -122,8 +122,10 @@ pub(super) struct Admission {
     stuck: Stuck,
     /// Whether the queue has had to wait since it was last empty.
     is_blocked: bool,
-    /// Each key's latest get that joined a blocked queue and is still there, and its deadline.
-    leaders: FxHashMap<Bytes, (Ticket, RealTime)>,
+    /// Whether this machine has held a request up, and not the ring or the line, since that was last asked.
+    pub was_outrun: bool,
+    /// Of each kind, the latest get that joined a blocked queue and is still there, and its deadline.
+    leaders: FxHashMap<(Bytes, u32), (Ticket, RealTime)>,
     /// The gets that came before a leader began, and so can share its answer.
     followers: FxHashMap<Ticket, Vec<Ticket>>,
 }
@@ -147,8 +149,12 @@ pub(crate) struct Queued {
 }
 
 impl Queued {
-    fn wanted_key(&self) -> Option<&Bytes> {
-        if let Request::Get { key } = &self.request { Some(key) } else { None }
+    /// Gets of one kind may share an answer. That may be a failure, so they have one key and about as much time.
+    fn kind_of_get(&self) -> Option<(Bytes, u32)> {
+        let Request::Get { key } = &self.request else { return None };
+        let millis = (self.deadline - self.arrived).as_millis().min(u32::MAX.into());
+        // The fourth power parts each doubling in four.
+        Some((key.clone(), millis.pow(4).checked_ilog2().unwrap_or(0)))
     }
 
     /// A get that allows an age needs no quorum, so it is not held to its range's state, and says nothing of it.
@@ -197,14 +203,14 @@ impl Admission {
         self.keep_period(env);
         let (key, few) = (queued.key(), env.cx.config.tuning.admission_window);
         let writes = key.and_then(|id| self.writes.get(&id).copied()).unwrap_or(0);
-        let (occupants, len) = (self.occupants, value_len(&queued.request));
+        let (occupants, load) = (self.occupants, Load::of(&queued.request));
         let has_few = |room: Room| occupants[room as usize] < few;
         let may_transfer = || occupants[Room::Transfers as usize] < few + env.ring.listed_peer_count();
         let room = match (&queued.request, key) {
             (Request::Write(_), _) if writes >= env.cx.config.requests_max / KEY_PARTS => {
                 return Err(Failure::Overloaded);
             }
-            (_, Some(id)) if self.stuck.take(env, id, len)? => Room::StuckRange,
+            (_, Some(id)) if self.stuck.take(env, id, load)? => Room::StuckRange,
             (Request::Write(_), _)
                 if writes >= BUSY_KEY_WRITES || writes > 0 && has_few(Room::FurtherWrites) =>
             {
@@ -212,7 +218,7 @@ impl Admission {
             }
             (Request::Aged { .. }, _) if self.is_blocked && has_few(Room::Peeks) => Room::Peeks,
             (Request::Scan { .. }, _) if env.cx.config.gateway && may_transfer() => Room::Transfers,
-            (Request::Bundle(_), _) if len > UNPACED_LEN_MAX && may_transfer() => Room::Transfers,
+            (Request::Bundle(_), _) if load.len > UNPACED_LEN_MAX && may_transfer() => Room::Transfers,
             (request, _) if request.is_for_records() => return Ok(false),
             _ if has_few(Room::Operators) => Room::Operators,
             _ => return Ok(false),
@@ -231,14 +237,14 @@ impl Admission {
             self.current.in_flight += 1;
             self.current.started += 1;
         }
-        let (period, len) = (self.current.number, value_len(&queued.request));
-        self.open.insert(queued.ticket, Begun { room, period, key, len, is_combinable });
+        let (period, load) = (self.current.number, Load::of(&queued.request));
+        self.open.insert(queued.ticket, Begun { room, period, key, load, is_combinable });
     }
 
     /// A hot key takes one place in the queue, however many get it.
     pub fn enqueue(&mut self, queued: Queued) -> Result<(), Failure> {
-        let key = queued.wanted_key().filter(|_| self.is_blocked);
-        if let Some(&(leader, deadline)) = key.and_then(|key| self.leaders.get(key))
+        let kind = self.is_blocked.then(|| queued.kind_of_get()).flatten();
+        if let Some(&(leader, deadline)) = kind.as_ref().and_then(|kind| self.leaders.get(kind))
             && deadline <= queued.deadline
         {
             self.followers.entry(leader).or_default().push(queued.ticket);
@@ -247,7 +253,7 @@ impl Admission {
         if self.line(queued.arrived).is_too_long(queued.deadline - queued.arrived) {
             return Err(Failure::Overloaded);
         }
-        self.leaders.extend(key.map(|key| (key.clone(), (queued.ticket, queued.deadline))));
+        self.leaders.extend(kind.map(|kind| (kind, (queued.ticket, queued.deadline))));
         self.held_len += value_len(&queued.request);
         self.queue.push_back(queued);
         Ok(())
@@ -262,8 +268,10 @@ impl Admission {
     fn note_gone(&mut self, queued: &Queued) {
         self.held_len -= value_len(&queued.request);
         self.is_blocked &= !self.queue.is_empty();
-        if let Some(key) = queued.wanted_key().filter(|_| !self.leaders.is_empty()) {
-            self.leaders.remove(key);
+        if !self.leaders.is_empty()
+            && let Some(kind) = queued.kind_of_get()
+        {
+            self.leaders.remove(&kind);
         }
     }
 
@@ -296,7 +304,7 @@ impl Admission {
         self.period_ends = env.cx.pace.real_now() + self.period;
         let overdue = self.open.values().filter(|it| it.period < self.current.number).filter_map(|it| it.key);
         let served = self.previous.served.iter().chain(&self.current.served).copied();
-        let open = self.open.values().filter_map(|it| Some((it.key?, it.len)));
+        let open = self.open.values().filter_map(|it| Some((it.key?, it.load)));
         self.stuck = Stuck::find(env, overdue, served, open);
         self.was_opening = self.outpaces_previous_period();
         let next = Period { number: self.current.number + 1, ..Period::default() };
@@ -306,7 +314,8 @@ impl Admission {
     /// The mean round trip to the orderers of a few writes under way. Writes measure none, so a node that sends little
     /// else knows only those to its nearest peers.
     fn way_of_writes(&self, env: &Env) -> Duration {
-        let keys = self.open.values().filter(|it| it.len > 0).filter_map(|it| it.key).take(ORDERERS_SAMPLED);
+        let keys =
+            self.open.values().filter(|it| it.load.len > 0).filter_map(|it| it.key).take(ORDERERS_SAMPLED);
         let way = |key| env.cx.links.least_round_trip(&Target::likely_orderer(env, key)?.peer);
         let ways = Vec::from_iter(keys.filter_map(way));
         ways.iter().sum::<Duration>() / ways.len().max(1) as u32
@@ -340,13 +349,13 @@ impl Admission {
     /// Decides the oldest request, if it can be.
     pub fn poll(&mut self, env: &mut Env) -> Option<(Decision, Queued)> {
         let (first, now) = (self.queue.front()?, env.cx.pace.real_now());
-        let (key, begin_by, len) = (first.key(), first.begin_by(), value_len(&first.request));
+        let (key, begin_by, load) = (first.key(), first.begin_by(), Load::of(&first.request));
         let arrived = first.arrived;
         self.keep_period(env);
         if now >= begin_by {
             return self.pop(Decision::Refuse(Failure::Overloaded));
         }
-        match key.map(|id| self.stuck.take(env, id, len)) {
+        match key.map(|id| self.stuck.take(env, id, load)) {
             Some(Ok(true)) => return self.start(env, key, Room::StuckRange),
             Some(Err(failure)) => return self.pop(Decision::Refuse(failure)),
             _ => {}
@@ -367,13 +376,14 @@ impl Admission {
             env.cx.starts_left = env.cx.starts_left.map(|left| left - 1);
             let answers_itself = env.cx.is_lone() && env.cx.links.usual_round_trip().is_zero();
             if env.cx.links.policy().meters_uplink && !answers_itself {
-                env.cx.budget.expect(REQUEST_LEN + len.min(UNPACED_LEN_MAX));
+                env.cx.budget.expect(REQUEST_LEN + load.len.min(UNPACED_LEN_MAX));
             }
             return self.start(env, key, Room::Window);
         };
         env.cx.delays.holds[hold as usize] += 1;
         env.cx.has_passed(self.period_ends.min(begin_by));
         self.is_blocked = true;
+        self.was_outrun |= matches!(hold, Hold::Processor | Hold::Sending);
         None
     }
 
@@ -382,7 +392,9 @@ impl Admission {
     }
 
     pub fn note_finished(&mut self, ticket: Ticket, is_served: bool) {
-        let Some(Begun { room, period, key, len, is_combinable }) = self.open.remove(&ticket) else { return };
+        let Some(Begun { room, period, key, load, is_combinable }) = self.open.remove(&ticket) else {
+            return;
+        };
         if let Some(id) = key {
             if is_combinable && let Entry::Occupied(mut writes) = self.writes.entry(id) {
                 *writes.get_mut() -= 1;
@@ -394,7 +406,7 @@ impl Admission {
                 self.current.served.push(id);
                 self.stuck.note_served(id);
             } else {
-                self.stuck.note_failed(id, len);
+                self.stuck.note_failed(id, load);
             }
         }
         self.occupants[room as usize] -= 1;
@@ -482,8 +494,9 @@ mod tests {
         assert_eq!(begun, [1, 0, 0, 0, 0]);
         assert_eq!([1, 3].map(|leader| admission.take_followers(Ticket(leader))), [vec![], vec![Ticket(4)]]);
         admission.current.finished = 100;
+        // The sixth has more time than the fifth, and must not fail with it.
         assert_eq!((get(&mut admission, 6, 4), get(&mut admission, 7, 4)), (3, 1));
-        assert_eq!(admission.take_followers(Ticket(5)), [Ticket(6)]);
+        assert_eq!([3, 5].map(|leader| admission.take_followers(Ticket(leader))), [vec![Ticket(6)], vec![]]);
     }
 
     #[test]
@@ -600,6 +613,23 @@ mod tests {
             decisions.filter(|(decision, _)| matches!(decision, Decision::Start)).count()
         });
         assert_eq!(begun, [4, 0, 6]);
+    }
+
+    #[test]
+    fn only_a_line_that_waits_for_this_machine_says_that_it_is_outrun() {
+        let is_outrun = |strain, starts_left| {
+            let (mut bench, mut admission) = (Bench::new(), Admission::default());
+            (bench.cx.links.strain, bench.cx.starts_left) = (ms(strain), Some(starts_left));
+            let arrived = bench.cx.pace.real_now();
+            for ticket in (0..1000).map(Ticket) {
+                admission
+                    .enqueue(queued(ticket, Request::Inspect(None), arrived, arrived + DEADLINE))
+                    .unwrap();
+            }
+            while admission.poll(&mut bench.env()).is_some() {}
+            admission.has_line().then_some(admission.was_outrun)
+        };
+        assert_eq!([is_outrun(0, 4), is_outrun(20, 999), is_outrun(0, 999)], [true, true, false].map(Some));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use super::{Env, Grants, LocalReplica};
 use crate::context::Context;
 use crate::context::config::Config;
+use crate::context::inflow::Inflow;
 use crate::context::routes::Routes;
 use crate::ring::Overlay;
 use crate::types::{
@@ -93,6 +94,21 @@ impl Bench {
     pub fn go_to(&mut self, time: Time) {
         self.cx.pace.advance(time);
         self.cx.now = time;
+    }
+
+    /// From now on a long message is arriving from that node, or none is.
+    pub fn stage_inflow(&mut self, sender: Option<Sender>) {
+        let (arrived_len, best_rate, line_len, age, silence) = Default::default();
+        let inflow = |it: Sender| Inflow {
+            from: it.id(),
+            len: 1 << 20,
+            arrived_len,
+            best_rate,
+            line_len,
+            age,
+            silence,
+        };
+        self.cx.uplink.inflows = Some(Vec::from_iter(sender.map(inflow)));
     }
 
     /// What has been sent since the last call, by the receivers' numbers.

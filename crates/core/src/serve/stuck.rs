@@ -3,30 +3,37 @@
 
 use std::collections::BTreeMap;
 
-use super::Env;
-use crate::types::{Failure, Id, Span};
+use super::{Env, value_len};
+use crate::types::{Failure, Id, Request, Span};
 
 /// One range may take a part in so many of what a node holds, and all together twice that.
 const PARTS: usize = 4;
 
+/// A bundle counts as its writes.
 #[derive(Clone, Copy, Default)]
-struct Load {
+pub(super) struct Load {
     requests: usize,
-    len: usize,
+    /// Of their values.
+    pub len: usize,
 }
 
 impl Load {
-    fn add(&mut self, len: usize) {
-        (self.requests, self.len) = (self.requests + 1, self.len + len);
+    pub fn of(request: &Request) -> Load {
+        Load { requests: request.writes().len().max(1), len: value_len(request) }
     }
 
-    fn remove(&mut self, len: usize) {
-        (self.requests, self.len) = (self.requests.saturating_sub(1), self.len.saturating_sub(len));
+    fn add(&mut self, more: Load) {
+        (self.requests, self.len) = (self.requests + more.requests, self.len + more.len);
     }
 
-    fn fits(self, env: &Env, len: usize, parts: usize) -> bool {
+    fn remove(&mut self, gone: Load) {
+        self.requests = self.requests.saturating_sub(gone.requests);
+        self.len = self.len.saturating_sub(gone.len);
+    }
+
+    fn fits(self, env: &Env, more: Load, parts: usize) -> bool {
         self.requests < env.cx.config.requests_max / PARTS * parts
-            && (len == 0 || self.len < env.cx.config.tuning.entry_held_len_max / PARTS * parts)
+            && (more.len == 0 || self.len < env.cx.config.tuning.entry_held_len_max / PARTS * parts)
     }
 }
 
@@ -38,12 +45,12 @@ pub(super) struct Stuck {
 }
 
 impl Stuck {
-    /// The ranges of the `overdue` keys, less those of the `served`. `open` has every request's key and value's length.
+    /// The ranges of the `overdue` keys, less those of the `served`. `open` has every request's key and load.
     pub fn find(
         env: &Env,
         overdue: impl Iterator<Item = Id>,
         served: impl Iterator<Item = Id>,
-        open: impl Iterator<Item = (Id, usize)>,
+        open: impl Iterator<Item = (Id, Load)>,
     ) -> Stuck {
         let mut stuck = Stuck::default();
         for id in overdue {
@@ -55,7 +62,7 @@ impl Stuck {
         }
         if !stuck.ranges.is_empty() {
             served.for_each(|id| stuck.note_served(id));
-            open.for_each(|(id, len)| stuck.add(id, len));
+            open.for_each(|(id, load)| stuck.add(id, load));
         }
         stuck
     }
@@ -64,32 +71,31 @@ impl Stuck {
         self.ranges.range_mut(..=id).next_back().map(|(_, range)| range).filter(|(span, _)| span.contains(id))
     }
 
-    fn add(&mut self, id: Id, len: usize) {
+    fn add(&mut self, id: Id, more: Load) {
         let Some((_, load)) = self.range(id) else { return };
-        load.add(len);
-        self.total.add(len);
+        load.add(more);
+        self.total.add(more);
     }
 
     /// Whether a request is for a stuck range, whose room then has it.
-    pub fn take(&mut self, env: &Env, id: Id, len: usize) -> Result<bool, Failure> {
+    pub fn take(&mut self, env: &Env, id: Id, more: Load) -> Result<bool, Failure> {
         let Some(&mut (_, load)) = self.range(id) else { return Ok(false) };
-        if !load.fits(env, len, 1) || !self.total.fits(env, len, 2) {
+        if !load.fits(env, more, 1) || !self.total.fits(env, more, 2) {
             return Err(env.why_unavailable(id));
         }
-        self.add(id, len);
+        self.add(id, more);
         Ok(true)
     }
 
-    pub fn note_failed(&mut self, id: Id, len: usize) {
+    pub fn note_failed(&mut self, id: Id, gone: Load) {
         let Some((_, load)) = self.range(id) else { return };
-        load.remove(len);
-        self.total.remove(len);
+        load.remove(gone);
+        self.total.remove(gone);
     }
 
     pub fn note_served(&mut self, id: Id) {
         let Some(&mut (span, load)) = self.range(id) else { return };
         self.ranges.remove(&span.first);
-        self.total.requests = self.total.requests.saturating_sub(load.requests);
-        self.total.len = self.total.len.saturating_sub(load.len);
+        self.total.remove(load);
     }
 }

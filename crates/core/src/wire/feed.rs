@@ -25,7 +25,7 @@ pub enum Polled {
     #[n(1)] Refused(#[n(0)] Option<Route>),
     /// The range keeps no trails yet.
     #[n(2)] NoTrails,
-    /// For the orderer's upload cap.
+    /// For the orderer's upload cap, or its line.
     #[n(3)] Later { #[n(0)] wait_ms: u32 },
     /// A long page is on its way, so asking again would only double it.
     #[n(4)] Coming { #[n(0)] len: u32 },

@@ -2,7 +2,8 @@
 //!
 //! The two clocks differ by an unknown offset, which drops out against the least delay seen. Queues on the way
 //! back don't show, and random loss says nothing. A receiver's clock that runs fast looks like a queue. So while the
-//! clocks drift, none counts for more than it adds to the round trip, which one clock measures.
+//! clocks drift, none counts for more than it adds to the round trip, which one clock measures. One that
+//! runs slow hides a queue, so once the drift is beyond doubt, the round trip alone counts.
 
 use super::{Seconds, micros};
 
@@ -22,6 +23,8 @@ const GAP_MAX: Seconds = 0.25;
 const BASE_EPOCH: Seconds = 15.0;
 /// Clocks have drifted if the least round trip is so much longer than the least delays of its two ways.
 const DRIFT_MAX: Seconds = 0.006;
+/// No queue or jitter passes for so much drift.
+const DRIFT_SURE: Seconds = 0.1;
 /// So many losses among the last 64 pieces are no longer chance: a short buffer or a policer is dropping them.
 pub const LOSSES_MAX: u32 = 6;
 
@@ -126,9 +129,13 @@ impl Base {
         let least_out = self.out.with(delay, begins_epoch);
         let least_back = self.back.with(round_trip - delay, begins_epoch);
         let least_round_trip = self.round_trip.with(round_trip, begins_epoch);
-        let has_drifted = least_round_trip - (least_out + least_back) > DRIFT_MAX;
-        let bound = if has_drifted { round_trip - least_round_trip } else { Seconds::INFINITY };
-        ((delay - least_out).min(bound) - self.allowance).max(0.0)
+        let (by_delay, by_round_trip) = (delay - least_out, round_trip - least_round_trip);
+        let queue = match least_round_trip - (least_out + least_back) {
+            ..=DRIFT_MAX => by_delay,
+            ..=DRIFT_SURE => by_delay.min(by_round_trip),
+            _ => by_round_trip,
+        };
+        (queue - self.allowance).max(0.0)
     }
 
     /// Amid noise, a short queue that comes back at a much lower rate is not one. Elsewhere it is someone else's.

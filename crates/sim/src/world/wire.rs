@@ -191,6 +191,11 @@ impl World {
         self.machines[m].uplink.get_or_insert_default().mbit_s = mbit_s;
     }
 
+    /// Through a machine's uplink, if it has been given one.
+    pub fn bytes_sent(&self, m: usize) -> u64 {
+        self.machines[m].uplink.as_ref().map_or(0, |uplink| uplink.bytes)
+    }
+
     fn pass_line(&mut self, m: usize, way: Way, at: Micros, flight: &Flight) -> Option<Micros> {
         let Machine { line, line_free_at, .. } = &mut self.machines[m];
         let len = || flight.packet.encoded_len() + DATAGRAM_OVERHEAD;

@@ -1,7 +1,6 @@
 //! The short ways in and out of a lane must do what the usual ways do.
 
 use super::*;
-use crate::context::config::Config;
 use crate::replica::founding::EmptyStore;
 use crate::types::{Contact, Lineage, Request, Response, Ticket, test_peer};
 use crate::wire::{Packet, Postmark, Read, RingTime, TimelineName, Transmit};
@@ -118,12 +117,12 @@ fn a_lanes_reads_wait_for_a_full_line() {
 
 #[test]
 fn lanes_that_their_machine_holds_up_keep_only_what_they_have_lately_served() {
-    let taken = |hold: Hold, served: usize| {
+    let taken = |is_outrun: bool, served: usize| {
         let mut node = gateway();
         (node.cx.config.requests_max, node.lanes.open_until) = (100, Time::NEVER);
         for number in 0..2 {
             let mut lane = node.lanes.berths[number].lane.take().unwrap();
-            lane.cx.delays.holds[hold as usize] = 1;
+            lane.entry.stage_outrun(is_outrun);
             lane.cx
                 .events
                 .extend((0..served / 2).map(|_| Event::Answer(Ticket(0), Ok(Response::Value(None)))));
@@ -132,6 +131,6 @@ fn lanes_that_their_machine_holds_up_keep_only_what_they_have_lately_served() {
         (0..600).for_each(|key| _ = node.handle_request(NOW, Request::Get { key: key.to_string().into() }));
         node.lanes.clients()
     };
-    let counts = [taken(Hold::Sending, 0), taken(Hold::Processor, 300), taken(Hold::Window, 0)];
+    let counts = [taken(true, 0), taken(true, 300), taken(false, 0)];
     assert_eq!(counts, [100, 300, 600]);
 }

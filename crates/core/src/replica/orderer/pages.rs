@@ -52,7 +52,7 @@ pub(super) struct Pages {
     pub turns: Turns,
     /// The latest time at which an asker has been told to come back, for records and for keys alone.
     booked_until: [Time; 2],
-    /// When each member would have sent the pages that it was given, at this node's cap.
+    /// When each member would have sent the pages that it was given, at this node's pace.
     helpers: BTreeMap<Id, Time>,
     /// Until when their repeats are ignored.
     passed: Vec<(Asker, Time)>,
@@ -79,14 +79,15 @@ impl Pages {
         {
             return Some(());
         }
-        let is_local = client.sender.contact.key == env.cx.me.contact.key;
-        let delay = if is_local { Duration::ZERO } else { self.delay(env, keys_only) };
+        let to = &client.sender.contact;
+        let is_local = to.key == env.cx.me.contact.key;
+        let delay = if is_local { Duration::ZERO } else { self.delay(env, to, keys_only) };
         let helper = self.helper(env, claim, client, delay).filter(|_| filter.from_any_member);
         if delay > QUEUE_TIME && helper.is_none() {
             self.put_off(env, client, keys_only, delay);
             return Some(());
         }
-        let len_max = if is_local { PAGE_LEN_MAX } else { pages::len_max(env.cx) };
+        let len_max = if is_local { PAGE_LEN_MAX } else { pages::len_max(env.cx, to) };
         let limit = limit.clamp(1, env.cx.config.tuning.page_records_max) as usize;
         let is_brief = self.turns.is_crowded(now);
         let query = Query { span: owned, limit, keys_only, filter: &filter, len_max, is_brief };
@@ -97,7 +98,7 @@ impl Pages {
         let helper = helper.filter(|_| len >= GAIN_MIN * (PASSING_LEN + filter.known.len()));
         if let Some(helper) = helper.filter(|it| it.key != client.sender.contact.key) {
             let clear_at = self.helpers.entry(helper.id()).or_default();
-            *clear_at = now.max(*clear_at) + pages::time_for(env.cx, len);
+            *clear_at = now.max(*clear_at) + pages::time_to(env.cx, to, len);
         } else if delay > QUEUE_TIME && helper.is_none() {
             self.put_off(env, client, keys_only, delay);
             return Some(());
@@ -151,13 +152,14 @@ impl Pages {
         self.snapshots.iter().any(|other| (other.client.sender, other.client.serial) == asker)
     }
 
-    /// How long a page would wait for this node's cap.
-    fn delay(&self, env: &Env, keys_only: bool) -> Duration {
+    /// How long a page would wait for this node's cap, or its line.
+    fn delay(&self, env: &Env, to: &Contact, keys_only: bool) -> Duration {
         let is_ahead = |it: &&Snapshot| {
             it.keys_only == keys_only && it.helper.is_none() && it.client.sender.id() != env.cx.me.id()
         };
         let promised = self.snapshots.iter().filter(is_ahead).map(|it| it.len).sum();
-        pages::delay(env, keys_only) + pages::time_for(env.cx, promised)
+        let for_cap = pages::delay(env, keys_only) + pages::time_for(env.cx, promised);
+        for_cap.max(pages::line_delay(env, to, keys_only, promised))
     }
 
     /// A member that would send a page sooner than this node.
@@ -250,11 +252,13 @@ pub(super) struct PagePacer {
 }
 
 impl PagePacer {
-    /// The length of a page that may be sent now, or else how long to wait. Askers are given a turn each.
-    pub fn admit(&mut self, env: &Env) -> Result<usize, Duration> {
-        let (now, wait) = (env.cx.now, self.share.wait(env));
+    /// The length of a page that may be sent now, or else how long to wait. Askers are given a turn each. A short page
+    /// passes the cap, but not a full line, as its last record may be of any length.
+    pub fn admit(&mut self, env: &Env, to: &Contact, is_short: bool) -> Result<usize, Duration> {
+        let for_line = pages::line_delay(env, to, false, 0).saturating_sub(QUEUE_TIME);
+        let (now, wait) = (env.cx.now, if is_short { for_line } else { for_line.max(self.share.wait(env)) });
         if wait.is_zero() {
-            return Ok(pages::len_max(env.cx));
+            return Ok(pages::len_max(env.cx, to));
         }
         let wait = wait.max(self.booked_until - now).min(WAIT_MAX);
         self.booked_until = now + wait + PAGE_TIME;

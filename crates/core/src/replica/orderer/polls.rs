@@ -13,6 +13,7 @@ use super::replaced::Replaced;
 use super::requests::Requests;
 use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::replica::env::Env;
+use crate::replica::transfer::pages;
 use crate::rules::Ticks;
 use crate::rules::proof::orderers_copy_stands;
 use crate::types::{
@@ -140,6 +141,7 @@ impl Job {
         let (tag, len) = (self.poll.tag, codec::encoded_len(&reply));
         if len > DATAGRAMS_LEN_MAX {
             env.cx.send(&self.from, ToEntry::Polled { tag, reply: Polled::Coming { len: len as u32 } });
+            pages::note_length(env, len, false);
         }
         env.cx.send_value(&self.from, len, ToEntry::Polled { tag, reply });
     }
@@ -204,13 +206,15 @@ impl Job {
         }
         let above = changes_above(self.poll.since, &ticks, history);
         let mut room = (self.poll.len_max as usize).clamp(1, PAGE_LEN_MAX);
-        let is_paced = self.from.key != env.cx.me.contact.key
-            && above.is_none_or(|tick| ticks.now() - tick > LIVE_LAG_MAX);
-        if is_paced && room > DATAGRAMS_LEN_MAX {
+        let is_local = self.from.key == env.cx.me.contact.key;
+        let is_paced = !is_local && above.is_none_or(|tick| ticks.now() - tick > LIVE_LAG_MAX);
+        if is_paced {
             let later = |wait: Duration| Some(Polled::Later { wait_ms: wait.as_millis() as u32 + 1 });
-            room = room.min(pacer.admit(env).map_err(later)?);
+            room = room.min(pacer.admit(env, &self.from, room <= DATAGRAMS_LEN_MAX).map_err(later)?);
         } else if !env.cx.has_room_for_value(&self.from, room) {
             room = DATAGRAMS_LEN_MAX;
+        } else if !is_local {
+            room = room.min(pages::len_max_on_line(env.cx, &self.from));
         }
         let last = former.map_or(Id::MAX, |it| it.span.last).min(claim.span.last);
         let span = Span::new(self.poll.span.first, self.poll.span.last.min(last));

@@ -45,9 +45,8 @@ impl Requests {
         // To write a record again costs its client nothing, so that must leave room for what does.
         let wait_max =
             time_max.min(if is_change { QUEUE_TIME_MAX } else { QUEUE_TIME_MAX / UNCHANGED_PARTS });
-        let is_soon = |seat: &&Peer| {
-            env.cx.is_me(seat) || env.cx.uplink.wait_before(&seat.contact, sent_len) <= wait_max
-        };
+        let is_soon =
+            |seat: &&Peer| env.cx.is_me(seat) || env.cx.wait_before(&seat.contact, sent_len) <= wait_max;
         let can_return = returned_len <= DATAGRAMS_LEN_MAX
             || env.cx.has_room_for_value(&sender.contact, returned_len)
                 && self.sessions.kept_len(sender.boot)

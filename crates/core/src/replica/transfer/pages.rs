@@ -1,6 +1,6 @@
-//! Reads the pages of scans, and sends them within the upload cap.
+//! Reads the pages of scans, and sends them within the upload cap and what the line carries.
 //!
-//! An orderer whose cap is taken has another member send a page. It has read and confirmed that page itself, and the
+//! An orderer whose cap or line is taken has another member send a page. It has read and confirmed that page itself, and the
 //! member sends only the very same bytes.
 
 use std::collections::VecDeque;
@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use crate::context::Context;
 use crate::replica::env::Env;
-use crate::types::{Filter, PAGE_LEN_MAX, Page, Sender, Sieve, Span, Time, codec, ms, secs};
+use crate::types::{Contact, Filter, PAGE_LEN_MAX, Page, Sender, Sieve, Span, Time, codec, ms, secs};
 use crate::wire::{Outcome, PassedPage, ToEntry};
 
-/// A page is no longer than the cap allows in this time, so that it arrives well within its deadline.
+/// A page is no longer than the cap and the line allow in this time, so that it arrives well within its deadline.
 pub(crate) const PAGE_TIME: Duration = ms(250);
 const PAGE_LEN_MIN: usize = 16 << 10;
 /// The most that one page reads, however little of it passes: the node does nothing else meanwhile.
@@ -22,8 +22,10 @@ pub(crate) const BRIEF_READ_RECORDS: usize = 512;
 const READ_STEP: usize = 256;
 /// Twice what may be sent at once after a rest, so that a short listing never waits.
 const BURST_LEN: usize = 64 << 10;
-/// Pages wait here for so long, which keeps the line busy. Their askers wait a second at least.
+/// Pages wait here or in the transport for so long, which keeps the line busy. Their askers wait a second at least.
 pub(crate) const QUEUE_TIME: Duration = ms(600);
+/// A line that is fuller than this is simply full.
+const LINE_DELAY_MAX: Duration = secs(10);
 /// A shorter page comes as soon as word of it would.
 const ANNOUNCED_PAGE_LEN_MIN: usize = 1024;
 
@@ -76,22 +78,43 @@ pub(crate) fn digest(page: &Page) -> u128 {
     xxhash_rust::xxh3::xxh3_128(&codec::encode(page))
 }
 
-pub(crate) fn time_for(cx: &Context, len: usize) -> Duration {
-    cx.config
-        .copy_rate
-        .map_or(Duration::ZERO, |rate| secs(len as u64) / rate.clamp(1, u32::MAX.into()) as u32)
+fn time_at(rate: Option<u64>, len: usize) -> Duration {
+    rate.map_or(Duration::ZERO, |rate| secs(len as u64) / rate.clamp(1, u32::MAX.into()) as u32)
 }
 
-pub(crate) fn len_max(cx: &Context) -> usize {
+/// At the cap.
+pub(crate) fn time_for(cx: &Context, len: usize) -> Duration {
+    time_at(cx.config.copy_rate, len)
+}
+
+fn rate_to(cx: &Context, to: &Contact) -> Option<u64> {
+    cx.config.copy_rate.into_iter().chain(cx.uplink.rate_to(to)).min()
+}
+
+/// At the cap, or on the line if that is slower.
+pub(crate) fn time_to(cx: &Context, to: &Contact, len: usize) -> Duration {
+    time_at(rate_to(cx, to), len)
+}
+
+fn len_at(rate: Option<u64>) -> usize {
     let len = |rate| ((rate as f32 * PAGE_TIME.as_secs_f32()) as usize).clamp(PAGE_LEN_MIN, PAGE_LEN_MAX);
-    cx.config.copy_rate.map_or(PAGE_LEN_MAX, len)
+    rate.map_or(PAGE_LEN_MAX, len)
+}
+
+pub(crate) fn len_max(cx: &Context, to: &Contact) -> usize {
+    len_at(rate_to(cx, to))
+}
+
+/// For a page that the cap does not bind.
+pub(crate) fn len_max_on_line(cx: &Context, to: &Contact) -> usize {
+    len_at(cx.uplink.rate_to(to))
 }
 
 /// An entry node's run, and its number for a request.
 pub(crate) type Asker = (Sender, u64);
 
 fn answer(cx: &mut Context, (sender, serial): Asker, outcome: Outcome) {
-    cx.send_value(&sender.contact, 0, ToEntry::Outcome { serial, outcome });
+    cx.send(&sender.contact, ToEntry::Outcome { serial, outcome });
 }
 
 /// Pages for other nodes share the upload cap with copies. They take what copies leave, and at least half, or a quarter
@@ -124,16 +147,34 @@ impl Share {
 pub(crate) struct Outbox {
     share: Share,
     waiting: VecDeque<(Asker, Page, usize)>,
+    /// Of the pages that may still be in the transport.
+    longest_len: usize,
 }
 
 fn wait(env: &Env, keys_only: bool) -> Duration {
     env.pacer.pages[usize::from(keys_only)].share.wait(env)
 }
 
-/// How long another page would wait.
+/// How long another page would wait for the cap.
 pub(crate) fn delay(env: &Env, keys_only: bool) -> Duration {
     let len = env.pacer.pages[usize::from(keys_only)].waiting.iter().map(|(.., len)| len).sum();
     wait(env, keys_only) + time_for(env.cx, len)
+}
+
+/// How long it would wait for the line, behind so many more bytes.
+pub(crate) fn line_delay(env: &Env, to: &Contact, keys_only: bool, promised: usize) -> Duration {
+    let outbox = &env.pacer.pages[usize::from(keys_only)];
+    let unsent = promised + outbox.waiting.iter().map(|(.., len)| len).sum::<usize>();
+    // The transport lets short messages pass, so a page with a long record would never leave.
+    let queued = env.cx.wait_before(to, len_max(env.cx, to).max(outbox.longest_len));
+    let lead = if keys_only { PAGE_TIME } else { Duration::ZERO };
+    queued.saturating_add(time_at(env.cx.uplink.rate_to(to), unsent)).saturating_sub(lead).min(LINE_DELAY_MAX)
+}
+
+/// Of a page that is given to the transport.
+pub(crate) fn note_length(env: &mut Env, len: usize, keys_only: bool) {
+    let longest = &mut env.pacer.pages[usize::from(keys_only)].longest_len;
+    *longest = if env.cx.uplink.holds_one_of(*longest) { len.max(*longest) } else { len };
 }
 
 pub(crate) fn is_waiting(env: &Env, asker: Asker) -> bool {
@@ -161,6 +202,8 @@ pub(super) fn flush(env: &mut Env) {
             && let Some((asker, page, len)) = env.pacer.pages[kind].waiting.pop_front()
         {
             env.pacer.pages[kind].share = env.pacer.pages[kind].share.charged(env, len, keys_only);
+            env.cx.note_value(&asker.0.contact, len);
+            note_length(env, len, keys_only);
             answer(env.cx, asker, Outcome::Page(page));
         }
     }
@@ -170,7 +213,8 @@ pub(super) fn flush(env: &mut Env) {
 pub(super) fn send_for_orderer(env: &mut Env, passed: PassedPage) {
     let PassedPage { asker, covered, next, keys_only, filter, len, digest: wanted } = passed;
     let has_room = asker.0.contact.key == env.cx.me.contact.key
-        || delay(env, keys_only) + time_for(env.cx, len as usize) <= 2 * QUEUE_TIME;
+        || delay(env, keys_only) + time_for(env.cx, len as usize) <= 2 * QUEUE_TIME
+            && line_delay(env, &asker.0.contact, keys_only, 0) <= QUEUE_TIME;
     let query = Query {
         span: covered,
         limit: READ_RECORDS_MAX,

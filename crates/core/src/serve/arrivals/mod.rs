@@ -27,6 +27,8 @@ const READING_AGE_MAX: Duration = ms(50);
 const REFUSAL_LEAD: Duration = ms(500);
 /// A flow pauses now and then, so it takes up to this many times as long as at its best rate.
 const PAUSES: f64 = 1.07;
+/// The longest page takes this long at 0.25 Mbit/s.
+const PAGE_TIME_MAX: Duration = secs(60);
 
 /// Whether the transport would show a record of that length as it arrives.
 pub(super) fn shows(env: &Env, len: usize) -> bool {
@@ -53,6 +55,27 @@ pub(super) fn is_moving(env: &Env, inflow: &Inflow) -> bool {
 /// Whether it has had time to take its share of the line, and is doing so.
 pub(super) fn is_steady(inflow: &Inflow) -> bool {
     inflow.silence < STALL && STALL <= inflow.age
+}
+
+/// A page that its sender has announced. To ask for it again would only put a second copy behind it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ComingPage {
+    from: Id,
+    announced_at: Time,
+}
+
+impl ComingPage {
+    /// Also returns when to look for it first.
+    pub fn new(env: &Env, from: Id, len: u32) -> (ComingPage, Time) {
+        let due_at = env.cx.now + QUEUE_TIME_MAX + 2 * env.cx.budget.transfer_time(len as usize);
+        (ComingPage { from, announced_at: env.cx.now }, due_at)
+    }
+
+    /// When to look again, if its sender is bringing a long message. That is the page, or what it waits behind.
+    pub fn next_look(self, env: &Env) -> Option<Time> {
+        let is_coming = from(env, self.from, 0).any(|it| is_moving(env, it));
+        (is_coming && env.cx.now - self.announced_at < PAGE_TIME_MAX).then_some(env.cx.now + QUEUE_TIME_MAX)
+    }
 }
 
 /// What a request can expect of a record that is arriving.

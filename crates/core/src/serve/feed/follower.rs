@@ -198,11 +198,18 @@ impl Follower {
     }
 
     /// What to poll of a place: from an urged part, or the one that has waited longest, as far as one poll will do.
-    pub fn wanted(&self, place: Span, now: Time) -> Option<(Span, Since)> {
-        let can_wait = |reach: &Reach| reach.read_at.is_none_or(|at| now - at < REFRESH_GAP);
+    ///
+    /// Refreshes and unread parts have half of the polls each. Where polls are seconds apart, some refresh is always due.
+    pub fn wanted(&self, place: Span, now: Time, rng: &mut fastrand::Rng) -> Option<(Span, Since)> {
         let urged = parts(&self.urged, place).flat_map(|span| self.within(span)).next();
         let (mut span, Reach { mut since, .. }) = urged.or_else(|| {
-            self.within(place).min_by_key(|(_, reach)| (can_wait(reach), reach.read_at, reach.since))
+            let oldest = |is_read| {
+                let parts = self.within(place).filter(|(_, reach)| reach.read_at.is_some() == is_read);
+                parts.min_by_key(|(_, reach)| (reach.read_at, reach.since))
+            };
+            let (read, Some(unread)) = (oldest(true), oldest(false)) else { return oldest(true) };
+            let is_due = |(_, reach): &(Span, Reach)| reach.read_at.is_some_and(|at| now - at >= REFRESH_GAP);
+            read.filter(|it| is_due(it) && rng.bool()).or(Some(unread))
         })?;
         for (part, reach) in self.within(Span::new(span.first, place.last)) {
             if !are_close(since, reach.since) {

@@ -9,6 +9,8 @@ mod places;
 mod polling;
 mod queue;
 mod rounding;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -338,7 +340,8 @@ impl Asking {
         }
         let (records, reread) = if self.is_start { Default::default() } else { follower.give(self.limit) };
         let mut lagging = Vec::new();
-        if records.is_empty() && reread.is_empty() {
+        let is_empty = records.is_empty() && reread.is_empty();
+        if is_empty {
             follower.unread(Span::ALL, self.came_at).for_each(|span| push_joined(&mut lagging, span));
         } else {
             places.silent(env.cx.now).for_each(|span| push_joined(&mut lagging, span));
@@ -348,7 +351,8 @@ impl Asking {
             lagging[LAGGING_MAX - 1].last = last;
         }
         let (serial, steps) = (env.cx.next_serial(), follower.steps(env.cx.now));
-        let is_caught_up = records.is_empty() && reread.is_empty() || follower.is_owed_only(&lagging);
+        // A span that is unread and not silent is only waiting for a slow line, so the follower should not stop yet.
+        let is_caught_up = if is_empty { self.unchecked.is_none() } else { follower.is_owed_only(&lagging) };
         let (records, replaced): (_, Vec<_>) = records.into_iter().map(|it| (it.record, it.replaced)).unzip();
         Ok(Changes {
             records,

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::rounding::share;
 use crate::context::links::backoff;
+use crate::serve::arrivals::ComingPage;
 use crate::serve::search::{Search, likely_orderers};
 use crate::serve::{Env, paths};
 use crate::types::{Contact, Id, Span, Time, ms, secs};
@@ -47,6 +48,7 @@ pub(super) struct Trip {
     pub riders: SmallVec<[u64; 2]>,
     pub sent_at: Time,
     pub give_up_at: Time,
+    pub coming: Option<ComingPage>,
     /// Whether it follows hard on the place's last one.
     pub is_hurried: bool,
     pub search: Search,

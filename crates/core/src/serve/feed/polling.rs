@@ -9,6 +9,7 @@ use super::places::{SHORT_PAGE_LEN, TOOK_MAX, Trip};
 use super::rounding::share;
 use super::{Feed, Session};
 use crate::serve::Env;
+use crate::serve::arrivals::ComingPage;
 use crate::serve::search::Search;
 use crate::types::{Id, Interest, Neighbourhood, PAGE_LEN_MAX, REPLACED_LIFE, Sender, Span, Time, ms, secs};
 use crate::wire::{ChangePage, Class, Poll, Polled, Read, Report, Route};
@@ -27,6 +28,12 @@ impl Feed {
             let mut retry_at = now;
             if !env.cx.has_room_or_defers(Class::Request, &mut retry_at) {
                 self.places.wake_at(first, now + env.cx.jitter(lap.max(retry_at - now)));
+                continue;
+            }
+            if let Some(look_at) =
+                self.places.get(first).trip.as_ref().and_then(|it| it.coming?.next_look(env))
+            {
+                self.await_page(first, look_at);
                 continue;
             }
             if self.places.get(first).trip.as_ref().is_some_and(|trip| now >= trip.give_up_at) {
@@ -57,7 +64,7 @@ impl Feed {
         let is_due = |read_at: Option<Time>| read_at.is_none_or(|at| at + lap <= now);
         let leader = able.clone().find(|(_, it)| is_due(it.read_at(place)) || it.urges(place));
         let Some((leader, (span, mut since), follower)) =
-            leader.and_then(|(id, it)| Some((id, it.wanted(place, now)?, it)))
+            leader.and_then(|(id, it)| Some((id, it.wanted(place, now, &mut env.cx.rng)?, it)))
         else {
             let due_at = able.filter_map(|(_, it)| it.read_at(place)).min().map(|at| at + lap);
             return self
@@ -80,7 +87,10 @@ impl Feed {
         let len_max = (SHORT_PAGE_LEN + extra_len) as u32;
         let poll = Poll { tag: env.cx.next_serial(), span, since, len_max, interest };
         let (give_up_at, search) = (now + TRIP_TIME_MAX, Search::default());
-        self.places.begin_trip(first, Trip { poll, riders, sent_at: now, give_up_at, is_hurried, search });
+        self.places.begin_trip(
+            first,
+            Trip { poll, riders, sent_at: now, give_up_at, coming: None, is_hurried, search },
+        );
         self.places.send(env, first, lap);
     }
 
@@ -93,22 +103,27 @@ impl Feed {
     }
 
     pub fn handle_polled(&mut self, env: &mut Env, from: &Sender, tag: u64, reply: Polled) {
-        let (Some(first), now) = (self.places.asked(tag), env.cx.now) else { return };
+        let Some(first) = self.places.asked(tag) else { return };
         match reply {
             Polled::Page(page) => self.take_page(env, from, first, &page),
             Polled::Refused(route) => self.follow_route(env, first, route.as_ref()),
             Polled::NoTrails => {}
             Polled::Later { wait_ms } => self.put_off(env, first, ms(wait_ms.into()).min(TRIP_TIME_MAX)),
             Polled::Coming { len } => {
-                let due_at = now + secs(1) + 2 * env.cx.budget.transfer_time(len as usize);
+                let (page, due_at) = ComingPage::new(env, from.id(), len);
+                self.places.get(first).trip.iter_mut().for_each(|it| it.coming = Some(page));
                 self.places.note_answer(first);
-                self.places.wake_at(first, due_at);
-                self.places.get(first).trip.iter_mut().for_each(|it| it.give_up_at = due_at + TRIP_TIME_MAX);
+                self.await_page(first, due_at);
             }
         }
     }
 
-    /// The orderer's upload cap holds up this poll's followers, and no others.
+    fn await_page(&mut self, first: Id, until: Time) {
+        self.places.wake_at(first, until);
+        self.places.get(first).trip.iter_mut().for_each(|it| it.give_up_at = until + TRIP_TIME_MAX);
+    }
+
+    /// The orderer's upload cap or line holds up this poll's followers, and no others.
     fn put_off(&mut self, env: &Env, first: Id, wait: Duration) {
         let (Some(trip), now) = (self.end_trip(first), env.cx.now) else { return };
         let (waiting, until) = &mut self.places.get(first).put_off;

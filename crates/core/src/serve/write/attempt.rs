@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::scans::PassedPage;
 use super::target::Target;
 use crate::rules::proof::receipts::Receipts;
+use crate::serve::arrivals::ComingPage;
 use crate::serve::{Env, paths};
 use crate::types::{Boot, Sender, Time, ms, secs};
 use crate::wire::{Expiry, Report, Resend};
@@ -22,6 +23,7 @@ pub(super) struct Attempt {
     /// Whether one of them has shown that its orderer turned the write down.
     pub is_rejected: bool,
     pub passed_page: Option<Box<PassedPage>>,
+    pub coming_page: Option<ComingPage>,
     /// Only a write has one.
     pub expiry: Option<Expiry>,
     /// How long before its write's deadline that is.
@@ -56,6 +58,7 @@ impl Attempt {
             is_outvoted: false,
             is_rejected: false,
             passed_page: None,
+            coming_page: None,
         }
     }
 

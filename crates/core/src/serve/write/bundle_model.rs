@@ -42,6 +42,8 @@ enum Event {
     Wait,
     /// The orderer may have applied any of its attempts, and may yet answer.
     TakeOver,
+    /// A route shows that the first key's range ends after it.
+    Split,
 }
 
 struct Attempt {
@@ -179,6 +181,19 @@ impl World {
         Some(())
     }
 
+    fn split(&mut self) {
+        let (span, now) = (Span::point(Id::of_key(&self.writes[0].key)), self.bench.cx.now);
+        self.bench.env().hints.learn(&Route { span, ..route_to(ORDERERS - 1) }, now);
+        let tags = Vec::from_iter(self.forwards.open.iter().map(|(tag, _)| tag));
+        for &tag in &tags {
+            self.forwards.handle_report(&mut self.bench.env(), &node(4), &Report { tag, ..report(4, 1) });
+            self.watch();
+        }
+        if self.forwards.open.len() > tags.len() {
+            self.met.insert("a parting by route");
+        }
+    }
+
     /// `None` if it can't happen.
     fn apply(&mut self, event: Event) -> Option<()> {
         self.answers.is_none().then_some(())?;
@@ -186,6 +201,7 @@ impl World {
             Event::Tell { word, only, is_first } => self.tell(word, only, is_first)?,
             Event::Wait => self.wait_until(self.bench.cx.now + ms(700)),
             Event::TakeOver => self.take_over()?,
+            Event::Split => self.split(),
         }
         Some(())
     }
@@ -255,7 +271,7 @@ impl World {
 }
 
 fn events() -> Vec<Event> {
-    let mut events = vec![Event::Wait, Event::TakeOver];
+    let mut events = vec![Event::Wait, Event::TakeOver, Event::Split];
     for word in [Word::Written, Word::Moved, Word::Later, Word::Misborn, Word::Lost] {
         for only in [Some(0), Some(1), None] {
             events.extend([true, false].map(|is_first| Event::Tell { word, only, is_first }));
@@ -288,7 +304,15 @@ fn explore(history: &mut Vec<Event>, steps: usize, met: &mut BTreeSet<&'static s
 fn check(steps: usize) {
     let mut met = BTreeSet::new();
     println!("{} histories", explore(&mut Vec::new(), steps, &mut met));
-    let wanted = ["a part's resend", "a resend", "another birth", "in doubt", "not applied", "written"];
+    let wanted = [
+        "a part's resend",
+        "a parting by route",
+        "a resend",
+        "another birth",
+        "in doubt",
+        "not applied",
+        "written",
+    ];
     assert_eq!(met, wanted.into());
 }
 

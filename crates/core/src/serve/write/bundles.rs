@@ -12,7 +12,8 @@ use super::forward::Forward;
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::Due;
 use crate::serve::Env;
-use crate::types::{Answer, Failure, Id, Mode, Response, Sender, Serials, Span, Write};
+use crate::serve::shares::Tally;
+use crate::types::{Answer, Mode, Response, Sender, Serials, Write};
 use crate::wire::{Bundled, Command, Outcome, SharedOutcome};
 
 #[derive(Default)]
@@ -21,11 +22,6 @@ pub(super) struct Bundles {
     tags: FxHashMap<u64, u64>,
     /// By the ID of each request's first write.
     tallies: BTreeMap<u64, Tally>,
-}
-
-struct Tally {
-    answers: Vec<Answer>,
-    open: usize,
 }
 
 fn serials(attempts: &[u64], writes: &[Bundled]) -> impl Iterator<Item = u64> {
@@ -50,42 +46,16 @@ impl Bundles {
     /// Gives the write with that ID its answer. Returns its request's answer once that is whole, or at once if it came alone.
     fn answer(&mut self, id: u64, answer: Answer) -> Option<Answer> {
         let Some((&first, tally)) = self.tallies.range_mut(..=id).next_back() else { return Some(answer) };
-        let Some(own) = tally.answers.get_mut(Serials::draws_between(first, id)) else { return Some(answer) };
-        (*own, tally.open) = (answer, tally.open - 1);
-        (tally.open == 0).then_some(())?;
-        let answers = self.tallies.remove(&first)?.answers;
-        Some(match answers[0] {
-            Err(failure) if answers.iter().all(|it| *it == Err(failure)) => Err(failure),
-            _ => Ok(Response::Bundle(answers)),
-        })
-    }
-}
-
-/// The span around an ID that is most likely one range.
-fn likely_range(env: &Env, id: Id) -> Option<Span> {
-    match env.likely_route(id) {
-        Some(route) => Some(route.span),
-        None => Span::ALL.part_in(&env.ring.guess(env.cx, id)?, id),
-    }
-}
-
-/// Neighbours in the list that are of one range stay together.
-fn by_range(env: &Env, writes: Vec<Write>) -> Vec<Vec<Bundled>> {
-    let (mut groups, mut range) = (Vec::<Vec<Bundled>>::new(), None::<Span>);
-    for (place, write) in (0..).zip(writes) {
-        let (id, may_share) = (Id::of_key(&write.key), env.cx.config.requires_0_5 && write.may_be_bundled());
-        match groups.last_mut().filter(|_| may_share && range.is_some_and(|it| it.contains(id))) {
-            Some(group) => group.push(Bundled { place, write }),
-            None => {
-                range = may_share.then(|| likely_range(env, id)).flatten();
-                groups.push(vec![Bundled { place, write }]);
-            }
+        let place = Serials::draws_between(first, id);
+        if place >= tally.len() {
+            return Some(answer);
         }
+        tally.note(place, answer).inspect(|_| _ = self.tallies.remove(&first))
     }
-    groups
 }
 
 impl<Caller: Clone> Forwards<Caller> {
+    /// For writes that are likely to be one range's.
     pub fn begin_bundle(
         &mut self,
         env: &mut Env,
@@ -97,22 +67,25 @@ impl<Caller: Clone> Forwards<Caller> {
         if writes.is_empty() {
             return self.done.push_back((caller, Ok(Response::Bundle(Vec::new()))));
         }
-        let (first, open) = (env.cx.next_serials(writes.len() as u32), writes.len());
-        self.bundles.tallies.insert(first, Tally { answers: vec![Err(Failure::OutcomeUnknown); open], open });
-        // All are open before any is sent, or it would tell its orderer that the others are over.
-        let begin = |mut group: Vec<Bundled>| {
-            let (place, command) = match group.len() {
-                1 => (group[0].place, Command::Write(group.remove(0).write)),
-                _ => Command::bundle_from(group),
-            };
-            self.insert(
-                caller.clone(),
-                Forward::new(env, Serials::after(first, place), command, begin_by, deadline),
-            )
-        };
-        for tag in Vec::from_iter(by_range(env, writes).into_iter().map(begin)) {
-            self.step(env, tag, Forward::set_out);
-        }
+        let tag = env.cx.next_serials(writes.len() as u32);
+        self.bundles.tallies.insert(tag, Tally::new(writes.len()));
+        let command =
+            Command::Bundle((0..).zip(writes).map(|(place, write)| Bundled { place, write }).collect());
+        self.insert(caller, Forward::new(env, tag, command, begin_by, deadline));
+        self.step(env, tag, Forward::set_out);
+    }
+
+    /// A bundle goes by its first key. The writes that a route shows to be another range's must not share that one's fate.
+    pub(super) fn part_by_route(&mut self, env: &mut Env, tag: u64) -> Option<()> {
+        let is_own = self.open.get(tag)?.1.own_range(env)?;
+        let (caller, mut forward) = self.open.remove(tag)?;
+        self.held_len -= forward.command.len();
+        let others = forward.part_with(|write| !is_own(write));
+        self.insert(caller.clone(), forward);
+        let tag = self.insert(caller, others);
+        self.part_by_route(env, tag);
+        self.step(env, tag, Forward::seek_anew);
+        Some(())
     }
 
     fn insert(&mut self, caller: Caller, forward: Forward) -> u64 {

@@ -149,6 +149,7 @@ impl<Caller: Clone> Forwards<Caller> {
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
+        self.part_by_route(env, report.tag);
         self.step(env, report.tag, |forward, env| forward.handle_report(env, from, report));
     }
 
@@ -158,6 +159,7 @@ impl<Caller: Clone> Forwards<Caller> {
 
     pub fn handle_timer(&mut self, env: &mut Env) {
         for tag in self.open.due(env.cx.now) {
+            self.part_by_route(env, tag);
             self.step(env, tag, Forward::handle_timer);
         }
     }

@@ -2,10 +2,11 @@
 
 use super::Forwards;
 use crate::context::pace::RealTime;
+use crate::context::uplink::{Outflow, Unsent, Way};
 use crate::serve::bench::{Bench, KEY, node, report, route};
 use crate::types::{
-    Answer, Ballot, Birth, Boot, Change, Failure, Response, Roster, Sender, Tick, TickBounds, Time, Vote,
-    Warrant, Write, Written, ms, secs,
+    Answer, Ballot, Birth, Boot, Change, Failure, Response, Roster, Sender, Span, Tick, TickBounds, Time,
+    Vote, Warrant, Write, Written, ms, secs,
 };
 use crate::wire::{Command, Expiry, Message, Outcome, Report, Route, Submit, ToMember, ToOrderer};
 
@@ -450,4 +451,47 @@ fn a_write_that_is_called_off_is_not_sent_again_and_ends_as_its_orderer_says() {
         };
         assert_eq!((case.submit(), end), (None, Some(((), answer))));
     }
+}
+
+#[test]
+fn a_long_write_does_not_wait_behind_a_cut_path_while_there_is_a_detour() {
+    let is_sent = |has_detour| {
+        let (mut bench, mut forwards) = (Bench::new(), Forwards::default());
+        let (orderer, stuck) = (node(0), Unsent { len: 5000, left: 5000 });
+        bench.cx.clocks.note((orderer.id(), orderer.boot), RealTime::default(), RealTime::default());
+        bench.cx.links.note_heard_directly(&orderer, Time(0));
+        bench.cx.uplink.values.rate = 1 << 20;
+        bench.cx.uplink.outflows =
+            vec![Outflow { to: orderer.id(), way: Way::HeldBack(64_000), values: vec![stuck; 20] }];
+        if has_detour {
+            bench.cx.links.set_detour(orderer.id(), node(1).contact, Time(0));
+        }
+        let write = Write::new(KEY.into(), Change::Put(vec![0; 5000].into()), Vec::new());
+        forwards.begin(&mut bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
+        bench
+            .sent()
+            .iter()
+            .any(|(to, message)| *to == 1 && matches!(message, Message::Relay { .. }) || *to == 0)
+    };
+    assert_eq!([false, true].map(is_sent), [false, true]);
+}
+
+#[test]
+fn a_page_is_not_asked_for_again_while_its_senders_bytes_arrive() {
+    let (mut bench, mut forwards) = (Bench::new(), Forwards::default());
+    bench.cx.links.note_heard_directly(&node(0), Time(0));
+    let scan = Command::Scan { span: Span::ALL, limit: 100, keys_only: false, filter: Default::default() };
+    forwards.begin(&mut bench.env(), (), scan, RealTime::default() + secs(10));
+    let mut case = Case { bench, forwards, warrant: Warrant::default() };
+    let submit = case.submit().unwrap();
+    case.hear(node(0), &submit, Outcome::PageComing { len: 100_000 });
+    case.bench.stage_inflow(Some(node(0)));
+    while case.submit().is_none() {
+        if case.bench.cx.now > Time(0) + secs(6) {
+            case.bench.stage_inflow(None);
+        }
+        case.bench.go_to(case.forwards.next_timer());
+        case.forwards.handle_timer(&mut case.bench.env());
+    }
+    assert!((secs(6)..secs(8)).contains(&(case.bench.cx.now - Time(0))), "{:?}", case.bench.cx.now);
 }

@@ -48,7 +48,7 @@ fn a_clock_that_is_slewed_does_not_pass_for_a_queue() {
             let figures =
                 format!("{drift:.3}, {round_trip}: {in_time} values, {got:.1} Mbit/s, wait {wait:.3}");
             println!("{figures}");
-            misses.extend((in_time < 8 || got < 7.5 || wait > 0.2).then_some(figures));
+            misses.extend((in_time < 8 || got < 7.5 || wait > 0.08).then_some(figures));
         }
     }
     assert!(misses.is_empty(), "{misses:#?}");

@@ -169,7 +169,7 @@ impl Forward {
     fn has_room(&self, env: &Env, orderer: &Contact) -> bool {
         let (len, left) = (self.command.len(), self.deadline - env.cx.pace.real_now());
         let message_len = if self.bundled().is_empty() { Parcel::message_len(env.cx, len) } else { len };
-        let wait = env.cx.uplink.wait_before(orderer, message_len);
+        let wait = env.cx.wait_before(orderer, message_len);
         !Parcel::is_light(env.cx, len) || wait <= QUEUE_TIME_MAX.min(left / QUEUE_PARTS)
     }
 

@@ -6,6 +6,7 @@ use super::{Forward, HOLD_STEP, RETRY_MAX, State, Step};
 use crate::context::links::backoff;
 use crate::rules::ending::{Ending, Intent, ending};
 use crate::serve::Env;
+use crate::serve::arrivals::ComingPage;
 use crate::serve::write::attempt::Attempt;
 use crate::serve::write::scans;
 use crate::serve::write::target::Target;
@@ -85,7 +86,7 @@ impl Forward {
 
     /// The latest attempt's orderer has answered, and with no write's result.
     fn end_attempt(&mut self, env: &mut Env, from: &Sender, outcome: Outcome) -> Step {
-        let State::Sent(attempt) = &self.state else { return Step::Waiting };
+        let State::Sent(attempt) = &mut self.state else { return Step::Waiting };
         let seeking = State::Seeking { refuser: None, vouched: Some(*from) };
         env.cx.budget.withdraw(attempt.serial);
         match outcome {
@@ -99,7 +100,8 @@ impl Forward {
                 self.come_back(env, from.id(), ms(wait_ms.into()), took)
             }
             Outcome::PageComing { len } => {
-                self.wake_at = env.cx.now + scans::patience(env, len as usize);
+                let (page, due_at) = ComingPage::new(env, from.id(), len);
+                (attempt.coming_page, self.wake_at) = (Some(page), due_at);
                 Step::Waiting
             }
             Outcome::NoRoom => self.give_up(env, Failure::NoRoom),

@@ -1,9 +1,10 @@
 //! A bundle's forward stands for one forward of each of its writes, all in the same state. It parts when they come to differ.
 
-use super::{Forward, State};
+use super::{Forward, State, Step};
+use crate::serve::Env;
 use crate::serve::search::Search;
 use crate::serve::write::attempt::Attempt;
-use crate::types::{Sender, Serials};
+use crate::types::{Id, Sender, Serials};
 use crate::wire::{Bundled, Command};
 
 impl Forward {
@@ -23,6 +24,32 @@ impl Forward {
     /// Whether that attempt is open, and at that very run.
     pub fn is_open_at(&mut self, attempt: u64, run: &Sender) -> bool {
         self.open_attempt(attempt).is_some_and(|attempt| attempt.orderer.is(run))
+    }
+
+    /// If a known route ends among its keys, a test for those that are on the first one's side of it.
+    pub fn own_range(&self, env: &Env) -> Option<impl Fn(&Bundled) -> bool + use<>> {
+        let id = |it: &Bundled| Id::of_key(&it.write.key);
+        let last = id(self.bundled().last()?);
+        let span = env.likely_route(self.id).or_else(|| env.likely_route(last))?.span;
+        let has_first = span.contains(self.id);
+        let is_own = move |it: &Bundled| span.contains(id(it)) == has_first;
+        (!self.bundled().iter().all(is_own)).then_some(is_own)
+    }
+
+    /// Gives up some writes, which must not include the first.
+    pub fn part_with(&mut self, is_given: impl Fn(&Bundled) -> bool) -> Forward {
+        let (given, kept) = self.take_bundled().into_iter().partition(is_given);
+        self.command = Command::Bundle(kept);
+        self.part(given)
+    }
+
+    /// For a part that has proved to be another range's. What the search has met so far says nothing of that one.
+    pub fn seek_anew(&mut self, env: &mut Env) -> Step {
+        self.canvasses = 0;
+        match self.state {
+            State::Seeking { .. } => self.start_over(env, None, None),
+            _ => Step::Waiting,
+        }
     }
 
     /// A forward in this one's state, for some of its writes. Each keeps its ID, and its serial in every attempt.

@@ -149,6 +149,10 @@ impl Forward {
 
     pub(super) fn resend(&mut self, env: &mut Env) -> Step {
         let State::Sent(attempt) = &self.state else { return Step::Waiting };
+        if let Some(look_at) = attempt.coming_page.and_then(|page| page.next_look(env)) {
+            self.wake_at = look_at;
+            return Step::Waiting;
+        }
         if self.tries > 2 && attempt.is_deserted(env) && attempt.resend.is_none() {
             env.ring.suspect(env.cx, &attempt.orderer.peer);
             if !self.is_write() || attempt.is_past_hope(env) {
