@@ -10,7 +10,7 @@ use crate::types::{Boot, Contact, Id, PeerInfo, Position, Recent, Sender, Time, 
 
 const DETOUR_LIFE: Duration = secs(20);
 const REPLY_DETOUR_LIFE: Duration = ms(500);
-/// A node that relays to this one is told whether it was heard directly this lately. It is told no more often.
+/// A node that relays to this one is told whether it was heard directly this lately. It is told the same no more often.
 const VOUCHING_INTERVAL: Duration = ms(250);
 /// Relayed copies that were already on their way must not start a new detour.
 const VOUCHING_LIFE: Duration = secs(1);
@@ -114,6 +114,8 @@ struct Link {
 #[derive(Clone, Copy, Default)]
 struct Vouching {
     next_at: Time,
+    /// By this node's last word.
+    has_worked: bool,
     works_until: Time,
 }
 
@@ -226,8 +228,8 @@ impl Links {
     pub fn judge_path(&mut self, id: Id, now: Time) -> Option<bool> {
         let works = self.get(id).heard_directly.is_some_and(|at| now - at <= VOUCHING_INTERVAL);
         let vouching = self.vouchings.touch(id, VOUCHINGS_LEN, Vouching::default, |_| 1);
-        (now >= vouching.next_at).then(|| {
-            vouching.next_at = now + VOUCHING_INTERVAL;
+        (now >= vouching.next_at || works && !vouching.has_worked).then(|| {
+            (vouching.next_at, vouching.has_worked) = (now + VOUCHING_INTERVAL, works);
             works
         })
     }

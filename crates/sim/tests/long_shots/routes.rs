@@ -2,7 +2,7 @@
 
 use ringkeep_core::wire::ToEntry;
 use ringkeep_core::{FeedStart, Filter, Follow, Id, Interest, Message, Request, Response, Span};
-use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
+use ringkeep_sim::luck::assert_every_seed;
 use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
 const SLEEPER: usize = 0;
@@ -124,13 +124,7 @@ fn does_a_detour_end_at_once(seed: u64) -> Checked<bool> {
 }
 
 #[test]
-fn a_detour_ends_once_the_direct_path_works_again() -> Checked {
-    demand_no_worse(100, Measured { misses: 56, seeds: 200 }, does_a_detour_end_at_once)
-}
-
-#[test]
-#[should_panic(expected = "misses its figures")]
-fn known_issue_a_detour_may_outlast_its_cut() {
+fn a_detour_ends_once_the_direct_path_works_again() {
     assert_every_seed(200, does_a_detour_end_at_once);
 }
 
