@@ -22,10 +22,12 @@ After 3.5 s the client got `-TRYAGAIN too few of the key's replicas answered in 
 
 `date_again` then sends the whole value once more, and that copy comes too late. By reading, the same befalls HTTP puts and bundles that take about 6 to 8 s to send, and any short `Ringkeep-Timeout`.
 
-**Fix.** `Target::expiry` fetches a reading if twice the date's error and the time to send come to more than is left. That time is the longer of the transport's estimate and the budget's, as a new node's transport guesses 10 Mbit/s.
-A reading binds a write as before, so no rule changed. The other way was to let the orderer keep the value while the write is dated again, which takes a new message and its memory.
+**A second cause.** A reading alone did not mend the test's first try. Its trace had `Expired` with a route: the members of a young ring have lately been apart, so their orderer wants the date to name the epoch. That refusal too comes only once the whole value has.
 
-**Cost.** A round trip, at most once in 3 s for each orderer, for a Redis write from about 400 KB, and a shorter one on a line that is known to be slow.
+**Fix.** A write that takes over a quarter of its time to send first fetches both, the reading and the route, and is dated as it would have been after those refusals. So no rule changed. While the line's rate is a guess, 2 Mbit/s is assumed.
+The other way was to let the orderer keep the value while the write is dated again, which takes a new message and its memory.
+
+**Cost.** A round trip, at most once in 3 s for each range, for a Redis write from about 190 KB and an HTTP one from 560 KB, unless the line is known to be faster.
 
 **Test.** `test_a_long_set_through_a_home_uplink_is_sent_once`, in `tests/test_slow_lines.py`. It counts only that refusal, and only after the gateway has sent the value at least one and a half times.
 It tries up to eight new gateways. The first showed the bug in 48 runs of 48, in about 11 s each, 12 of them on two crowded cores. At 10 Mbit/s it passed, in one run.

@@ -77,7 +77,9 @@ impl Forward {
         if step != Step::Waiting || !matches!(self.state, State::Seeking { .. }) {
             return step;
         }
-        if let Some(orderer) = self.undated.as_ref().filter(|_| self.tries == 0) {
+        if let Some(orderer) =
+            self.undated.as_ref().filter(|_| self.tries == 0 && !self.timing.lacks_route(env))
+        {
             self.wake_at = self.after(env, paths::timeout(env, orderer.id()).min(RETRY_MAX));
             if !paths::is_near(env, orderer.id()) {
                 self.timeout_after_spare =
