@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::scans::PassedPage;
 use super::target::Target;
 use crate::rules::proof::receipts::Receipts;
-use crate::serve::arrivals::ComingPage;
 use crate::serve::{Env, paths};
 use crate::types::{Boot, Sender, Time, ms, secs};
 use crate::wire::{Expiry, Report, Resend};
@@ -23,7 +22,6 @@ pub(super) struct Attempt {
     /// Whether one of them has shown that its orderer turned the write down.
     pub is_rejected: bool,
     pub passed_page: Option<Box<PassedPage>>,
-    pub coming_page: Option<ComingPage>,
     /// Only a write has one.
     pub expiry: Option<Expiry>,
     /// How long before its write's deadline that is.
@@ -58,7 +56,6 @@ impl Attempt {
             is_outvoted: false,
             is_rejected: false,
             passed_page: None,
-            coming_page: None,
         }
     }
 

@@ -23,6 +23,7 @@ use crate::context::ring_clock::Due;
 use crate::context::uplink::QUEUE_TIME_MAX;
 use crate::serve::Env;
 use crate::serve::agenda::Timed;
+use crate::serve::arrivals::ComingPage;
 use crate::serve::search::Search;
 use crate::types::{Answer, Contact, Failure, Id, Sender, Time, ms};
 use crate::wire::{Class, Command};
@@ -96,6 +97,8 @@ pub(super) struct Forward {
     /// How often one has found fault with its deadline or its birth.
     expiries: u32,
     has_met_holder: bool,
+    /// For a scan's latest attempt.
+    coming_page: Option<ComingPage>,
     /// The orderer that has been chosen, while a reading of its clock is awaited.
     undated: Option<Target>,
     /// The first timeout, while the spare copy of the write, or of the question for that reading, has yet to go.
@@ -138,6 +141,7 @@ impl Forward {
             expiries: 0,
             has_met_holder: false,
             resends: Resends::default(),
+            coming_page: None,
             undated: None,
             timeout_after_spare: None,
         }
@@ -153,6 +157,7 @@ impl Forward {
 
     fn enter(&mut self, state: State) {
         (self.state, self.tries, self.timeout_after_spare, self.undated) = (state, 0, None, None);
+        self.coming_page = None;
     }
 
     fn hold(&mut self, env: &Env) -> Step {

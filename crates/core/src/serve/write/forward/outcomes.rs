@@ -86,7 +86,7 @@ impl Forward {
 
     /// The latest attempt's orderer has answered, and with no write's result.
     fn end_attempt(&mut self, env: &mut Env, from: &Sender, outcome: Outcome) -> Step {
-        let State::Sent(attempt) = &mut self.state else { return Step::Waiting };
+        let State::Sent(attempt) = &self.state else { return Step::Waiting };
         let seeking = State::Seeking { refuser: None, vouched: Some(*from) };
         env.cx.budget.withdraw(attempt.serial);
         match outcome {
@@ -101,7 +101,7 @@ impl Forward {
             }
             Outcome::PageComing { len } => {
                 let (page, due_at) = ComingPage::new(env, from.id(), len);
-                (attempt.coming_page, self.wake_at) = (Some(page), due_at);
+                (self.coming_page, self.wake_at) = (Some(page), due_at);
                 Step::Waiting
             }
             Outcome::NoRoom => self.give_up(env, Failure::NoRoom),

@@ -149,7 +149,7 @@ impl Forward {
 
     pub(super) fn resend(&mut self, env: &mut Env) -> Step {
         let State::Sent(attempt) = &self.state else { return Step::Waiting };
-        if let Some(look_at) = attempt.coming_page.and_then(|page| page.next_look(env)) {
+        if let Some(look_at) = self.coming_page.and_then(|page| page.next_look(env)) {
             self.wake_at = look_at;
             return Step::Waiting;
         }
