@@ -15,7 +15,6 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-import redis
 from harness import MIB, RINGKEEP, Node, run, running, wait_for
 from known_issue import known_issue, the_bug
 from lab import Lab, internet, is_listening

@@ -1,4 +1,4 @@
-"""A get or a put of a long value is served if the lines can carry it in time, and is otherwise told why not."""
+"""A long value is served if the lines can carry it in time, and its client is otherwise told why not."""
 
 import os
 import subprocess
