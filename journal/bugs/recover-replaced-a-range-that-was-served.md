@@ -9,9 +9,9 @@ The old members went on serving old records. Their acknowledged puts were set as
 
 **Cause.** The command guessed from the sides' sizes whether silent nodes were dead. A side's size says nothing of where one range's quorum is.
 
-**Fix.** It no longer guesses. A range with no intact majority [is refused until the operator says who is gone](../decisions/a-recovery-needs-word-of-who-is-gone.md).
+**Fix.** It no longer guesses. Without `--intact`, a recovery [is refused until the operator says who is gone](../decisions/a-recovery-needs-word-of-who-is-gone.md).
 The counting went, with `--most-are-gone` and a check's `others_away`, neither of which was released.
 
 **Tests.** `test_members_that_are_only_cut_off_from_the_larger_side_keep_their_range` and `test_newcomers_make_no_side_the_larger` in tests/test_recovering.py, those in `recover/gone.rs`, and the scenario `recover`, which now demands a refusal first.
 
-**Cost.** A script for 0.5.0 that recovers such a range exits 2 until it has `--gone`. No node's behaviour, message or file changed.
+**Cost.** A script for 0.5.0 that recovers without `--intact` exits 2 until it has `--gone`. No node's behaviour, message or file changed.

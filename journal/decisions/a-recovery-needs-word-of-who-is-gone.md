@@ -17,6 +17,7 @@ The first idea was to refuse only where the silent seats are a quorum. `crates/m
 The model has no earlier recovery, which [an intact majority may have missed](../bugs/an-intact-recovery-undid-another.md).
 
 So even a lone node with a damaged store can't show that its ring never grew. The rule has no exception: a recovery that is not intact needs `--gone`.
+Nor has the model an old disk, which can make an ended roster look intact, as an independent reading pointed out. So an intact one needs `--gone` too, or `--intact`, which has always been the operator's word that no disk is old.
 
 ## What the word is
 

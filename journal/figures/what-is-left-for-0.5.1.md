@@ -37,7 +37,7 @@ Several new tests were never seen to fail without their fixes, among them the tr
 
 - A gateway's refusal of its excess among real members, and etcd beside this code.
 - The README's test command on 2 cores.
-- A large campaign of fresh seeds, the fault suite at full size, and most of the older cases. Those that recover a range with no intact majority now need `--gone`.
+- A large campaign of fresh seeds, the fault suite at full size, and most of the older cases. Those that recover without `--intact` now need `--gone`.
 
 With 200,000 records, 200 joins were still moving ranges after 110 s, where 0.5.0 rested after 79 s. That is one run of each, on builds and cores that differed. A second try, `ringkeep-load bench storm --nodes 8 --joins 200 --keys 200000 --seconds 15` on five crowded cores, was stopped after eight minutes, before even 0.5.0's run had ended.
 

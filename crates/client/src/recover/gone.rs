@@ -1,6 +1,6 @@
-//! Dead nodes look the same as nodes behind a cut, where they may still serve a range. Unless an intact majority of its
-//! members answers, nothing on this side can rule that out: see `crates/model/src/rivals.rs`. So any other recovery
-//! needs the operator's word on who is gone.
+//! Dead nodes look the same as nodes behind a cut, where they may still serve a range. Only an intact majority of its
+//! members rules that out (`crates/model/src/rivals.rs`), and only if no disk is old. So every recovery needs the
+//! operator's word: on that, with `--intact`, or on who is gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
@@ -45,7 +45,7 @@ pub fn ensure_vouched(check: &Check, gone: &[Gone]) -> anyhow::Result<()> {
     let is_named =
         |id: RingId| gone.iter().any(|it| matches!(it, Gone::Node(name) if id.to_string().starts_with(name)));
     let (mut unnamed, mut unexplained, mut share) = (BTreeMap::<RingId, &Peer>::new(), 0, 0.0);
-    for range in check.no_quorum.iter().filter(|range| !is_intact(range)) {
+    for range in &check.no_quorum {
         let missing = Vec::from_iter(range.waiting_for.iter().filter(|peer| silent.contains(&peer.id)));
         unexplained += u64::from(missing.is_empty());
         unnamed.extend(missing.into_iter().filter(|peer| !is_named(peer.id)).map(|peer| (peer.id, peer)));
@@ -63,6 +63,9 @@ pub fn ensure_vouched(check: &Check, gone: &[Gone]) -> anyhow::Result<()> {
         silent.len(),
         100.0 * share,
     )];
+    if check.no_quorum.iter().any(is_intact) {
+        lines.push("If no disk was put back to an older copy, first run this with --intact.".into());
+    }
     if !unnamed.is_empty() {
         lines.push(
             "Ask the owners of these members. Name those that went off for good, as in --gone ID,ID:".into(),
@@ -127,9 +130,10 @@ mod tests {
     }
 
     #[test]
-    fn an_intact_range_needs_no_explaining() {
-        let mut check = lost(&[&[1], &[2]]);
-        check.no_quorum[1].recovery_risk = RecoveryRisk::NoneUnlessRestored;
+    fn an_intact_range_may_rest_on_an_old_disk() {
+        let mut check = lost(&[&[1]]);
+        check.no_quorum[0].recovery_risk = RecoveryRisk::NoneUnlessRestored;
+        assert!(ensure_vouched(&check, &[]).unwrap_err().to_string().contains("with --intact"));
         assert!(passes(&check, "00000001"));
     }
 

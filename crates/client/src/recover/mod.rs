@@ -43,7 +43,7 @@ pub struct Args {
     /// Recover only this range, named as `check` names it [default: every range with no quorum]
     #[arg(long, value_name = "START..END")]
     range: Vec<RangeName>,
-    /// Recover only the ranges that have a majority of intact disks, as after a power cut
+    /// Recover only the ranges that have a majority of intact disks, as after a power cut. Pass it only if no disk was put back to an older copy
     #[arg(long)]
     intact: bool,
     /// Don't ask first
@@ -116,7 +116,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     }
     if !tasks.is_empty() {
         warning(&tasks).iter().for_each(|line| note(line));
-        if !tasks.iter().all(|task| is_intact(task.range)) {
+        if !args.intact {
             gone::ensure_vouched(&check, &args.gone)?;
         }
         if !args.yes {
