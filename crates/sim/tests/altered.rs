@@ -582,29 +582,3 @@ fn a_raised_round_undoes_no_put_after_a_power_cut() -> Checked {
     }
     Ok(())
 }
-
-/// Run it with `RINGKEEP_WITHOUT=a-needed-lone-state-is-taken`, which refuses such a key. No disk is edited.
-#[test]
-#[ignore = "prints figures"]
-fn keys_that_a_power_cut_of_a_busy_ring_stops() {
-    let stopped = |seed, replicas, dead| -> Checked<usize> {
-        let nodes = usize::from(replicas);
-        let mut ring = Ring::formed(seed, Settings { replicas, ..internet() }, 0..nodes)?;
-        ring.fill(100)?;
-        for nth in 0..300 {
-            ring.begin_write(nth % nodes, &key(nth % 100), true);
-            ring.run_for(10 * MS)?;
-        }
-        (0..nodes).for_each(|m| ring.world.crash(m));
-        ring.run_for(10 * SECOND)?;
-        (dead..nodes).for_each(|m| ring.world.start(m));
-        ring.run_for(120 * SECOND)?;
-        let gets = Vec::from_iter((0..100).map(|nth| ring.begin_get(nodes - 1, &key(nth))));
-        Ok(ring.wait_for(&gets)?.iter().filter(|answer| answer.is_err()).count())
-    };
-    for (replicas, dead) in [(3, 0), (7, 0), (7, 1), (7, 2)] {
-        let counts: Vec<_> =
-            (0..20).into_par_iter().map(|seed| stopped(seed, replicas, dead).unwrap()).collect();
-        println!("{replicas} copies, {dead} dead: {counts:?}");
-    }
-}
