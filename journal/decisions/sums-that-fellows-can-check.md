@@ -1,5 +1,7 @@
 # Sums that fellows can check
 
+> Superseded by [Refusing a lone state](refusing-a-lone-state.md), as to what is left to try.
+
 **Problem.** A write that is made up on one stopped disk is believed if the range can't do without that disk, as after a power cut. It may be a true one that an old disk has forgotten.
 [An earlier entry](an-orderer-knows-its-own-writes.md) sketched a fix. This is its model. **No design ends the wrong answer, and none is built.** It is now a known issue, with `known_issue_made_up_writes_on_a_needed_disk_are_believed`.
 
