@@ -26,6 +26,8 @@ const LIGHT_PIECES: u32 = 8;
 /// Each piece that was asked for, and proves to be news, earns this many more requests.
 const PULL_GROWTH: usize = 4;
 const LIFE: Duration = secs(12);
+/// For a parcel's next piece, while room is short. Its chain may be broken, or its sender have dropped the value.
+const STALL_MAX: Duration = secs(1);
 
 /// A value that is worth sending in pieces.
 #[derive(Clone, Debug)]
@@ -52,6 +54,7 @@ enum Contents {
 struct Arriving {
     buffer: Vec<u8>,
     missing: u64,
+    grown_at: Time,
     /// The latest from each sender, with when it arrived.
     letters: Vec<(Sender, Letter)>,
     asked: u64,
@@ -151,6 +154,13 @@ impl Held {
         Held { contents, reached: Vec::new(), used_at: Time::default() }
     }
 
+    fn may_make_room(&self, now: Time) -> bool {
+        match &self.contents {
+            Contents::Whole(_) => true,
+            Contents::Arriving(it) => now - it.grown_at >= STALL_MAX,
+        }
+    }
+
     /// Returns whether that is news.
     fn reach(&mut self, node: NodeKey) -> bool {
         let is_new = !self.reached.contains(&node) && self.reached.len() < usize::from(u8::MAX);
@@ -173,14 +183,14 @@ impl Parcels {
         self.0.retain(|_, held| now - held.used_at < LIFE);
     }
 
-    /// Whole parcels make room for a new one, the oldest first. `None` if that is not enough.
+    /// Whole and stalled parcels make room for a new one, the oldest first. `None` if that is not enough.
     fn make_room(&mut self, label: Label, now: Time, len_max: usize) -> Option<()> {
         if !self.0.contains_key(&label) {
             self.tidy(now);
             let cost = |label: &Label| (label.len as usize).max(len_max / 1024);
             while self.0.keys().map(cost).sum::<usize>() >= len_max {
-                let whole = self.0.iter().filter(|(_, held)| matches!(held.contents, Contents::Whole(_)));
-                let oldest = *whole.min_by_key(|(_, held)| held.used_at)?.0;
+                let spare = self.0.iter().filter(|(_, held)| held.may_make_room(now));
+                let oldest = *spare.min_by_key(|(_, held)| held.used_at)?.0;
                 self.0.remove(&oldest);
             }
         }
@@ -197,6 +207,7 @@ impl Parcels {
             Held::new(Contents::Arriving(Arriving {
                 buffer,
                 missing,
+                grown_at: now,
                 letters,
                 asked: 0,
                 ask_at: Time::NEVER,
@@ -272,7 +283,7 @@ fn take_piece(
     let piece = 1u64.checked_shl(index).filter(|piece| arriving.missing & piece != 0)?;
     let place = arriving.buffer.get_mut(label.bytes_of(index)).filter(|place| place.len() == bytes.len())?;
     place.copy_from_slice(&bytes);
-    arriving.missing &= !piece;
+    (arriving.missing, arriving.grown_at) = (arriving.missing & !piece, now);
     match chains {
         Some(chains) => {
             // Asking gains nothing from a node whose own stream is under way.

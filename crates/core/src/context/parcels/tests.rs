@@ -116,6 +116,22 @@ fn unfinished_parcels_take_bounded_room() {
 }
 
 #[test]
+fn an_unfinished_parcel_makes_room_unless_its_pieces_are_coming() {
+    let cx = &mut Net::new(None).nodes[0];
+    cx.config.tuning.parcels_len_max = 2 * LEN;
+    let label = |number| Label { key: Id(number), digest: Id(0), len: LEN as u32, piece_len: 1 << 14 };
+    let from = Sender::new(test_peer(9, "a").contact, Boot(1));
+    for second in [0, 2] {
+        cx.now = Time(0) + secs(second);
+        take_piece(cx, &from, label(0), second as u32, value().slice(..1 << 14), None).unwrap();
+        take_cover(cx, &from, label(1), letter());
+    }
+    let opens = [2, 3].map(|number| cx.parcels.open(label(number), Time(0) + secs(2), 2 * LEN).is_some());
+    assert_eq!(opens, [true, false]);
+    assert!(cx.parcels.0.contains_key(&label(0)));
+}
+
+#[test]
 fn a_node_keeps_only_so_many_of_the_values_that_it_has_put() {
     let cx = &mut Net::new(None).nodes[0];
     cx.config.tuning.parcels_len_max = 4 * LEN;
