@@ -1,6 +1,6 @@
 # One of a ring's first members forgets the run that was seated
 
-**Open.** It costs a refusal, and no wrong answer.
+It cost a refusal, and no wrong answer.
 
 **Found by** a campaign of the simulator: seed 20270107615920, which replays on 4f457d6.
 
@@ -12,4 +12,6 @@ has heard what followed. But the ring had split by then. The next run was seated
 **[Tried](ranges-that-still-stop.md#attempts), and undone.** Noting that offer would make every node that was offered the whole ring, and not seated in all of it, keep its boots for up to ten minutes after a restart.
 Forgetting them is what stops two old disks from reviving an ended roster, so that would trade safety for availability.
 
-**Test.** `known_issue_a_first_member_forgets_the_run_that_was_seated`, in crates/sim/tests/known_issues.rs.
+**Fix.** The founder's offer is noted, now that [an offer keeps the boots only for its own span](../decisions/earlier-runs-count-where-they-were-offered.md), and only until that has answered.
+
+**Test.** `a_first_member_remembers_the_run_that_was_seated`, in crates/sim/tests/stalls.rs.

@@ -15,4 +15,7 @@ It declined some ranges, which stayed at two copies. Its `status` said that it h
 | Purge as soon as a node is closed | Every leave closes one. |
 | Copy a range without its graves | Members compare digests that count them, and a resent delete is known by its grave. |
 
-**Tests.** `graves_that_keep_a_range_from_its_third_copy_are_purged` and `a_full_member_has_its_graves_purged_*`, in `crates/sim/tests/room.rs`.
+**Too slow at first.** The same test then still waited three minutes. A range purged at most 32 graves every 50 ms, so 100,000 took 156 s.
+While graves keep a range from a node, it now purges a whole bucket as soon as the last has its quorum. It still yields to a full line and a busy disk. Beside a spent member it keeps the slow pace, since tombstones come out of that member's reserve.
+
+**Tests.** `many_graves_keep_a_range_from_its_third_copy_hardly_longer_than_a_few`, `graves_that_keep_a_range_from_its_third_copy_are_purged` and `a_full_member_has_its_graves_purged_*`, in `crates/sim/tests/room.rs`.

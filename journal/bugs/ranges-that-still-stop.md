@@ -1,5 +1,7 @@
 # Ranges that still stop though a quorum is there
 
+> Superseded in part by [Earlier runs count where they were offered a seat](../decisions/earlier-runs-count-where-they-were-offered.md).
+
 **Open.** Independent tests found these on real processes, and the simulator found the last. None loses a write. Each has a story in `crates/sim/tests/known_issues.rs`.
 The first two tables were argued from the rules. The last section says what was then built.
 

@@ -1,5 +1,7 @@
 # A roster needs a second word
 
+> Superseded in part by [A chosen roster is attested](a-chosen-roster-is-attested.md).
+
 An independent test stopped one member of seven, raised the epoch in its slots, and touched no record. All 200 puts that it had missed were then undone on every node, and `check` passed. With its values edited too, the forgeries spread, and `check` named the honest nodes.
 0.4.1 does the same. A member took any roster from any sender as installed. The six had not been sealed into it, so they turned hollow, and the edited disk had the only first state.
 

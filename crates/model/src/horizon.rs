@@ -244,7 +244,7 @@ impl World {
     fn count(&mut self, (sent, seat, is_ahead): (usize, u8, bool)) -> Option<()> {
         let (latest, votes, matches) = self.orderer.latest.as_mut()?;
         let (answered, awaited) = (&self.sent[sent], &self.sent[*latest]);
-        let echo = SweepEcho { print: answered.print, is_ahead };
+        let echo = SweepEcho { print: answered.print, is_ahead, key: None };
         let is_write = [answered, awaited].iter().any(|it| it.proposal.kind == Kind::Write);
         let is_named = if is_write { answered == awaited } else { echo.answers(awaited.print) };
         (answered.proposal.stamp == awaited.proposal.stamp && is_named).then_some(())?;

@@ -8,6 +8,7 @@
 
 pub mod ages;
 pub mod altered;
+pub mod attesting;
 mod bounds;
 pub mod cache;
 pub mod challenges;

@@ -316,6 +316,14 @@ fn a_write_begins_late_if_a_seal_outruns_a_doubt_or_a_break() {
 }
 
 #[test]
+fn a_quorum_waits_for_good_unless_its_roster_is_attested() {
+    let fault =
+        ringkeep_model::attesting::explore(5, false, || remove_clause(Some("a-chosen-roster-is-attested")))
+            .fault;
+    assert!(fault.as_ref().is_some_and(|it| it.contains("waits for good")), "{fault:?}");
+}
+
+#[test]
 fn a_move_onto_paused_nodes_begins_a_write_late_without_either_clause() {
     for clause in ["a-move-settles-a-later-time", "a-warned-member-vouches-for-no-move"] {
         let finding = ringkeep_model::moving::explore(3, 3, move || remove_clause(Some(clause)));

@@ -181,6 +181,26 @@ fn a_range_with_no_quorum_answers_for_a_day_from_its_last_member() -> Checked {
 }
 
 #[test]
+fn a_member_that_was_seated_after_the_last_read_answers_in_an_outage() -> Checked {
+    for dead in [ORDERER, 3] {
+        let (mut ring, key) = vouched_ring()?;
+        ring.run_for(70 * SECOND)?;
+        ring.world.destroy(dead);
+        ring.settle()?;
+        ring.run_for(5 * SECOND)?;
+        ring.world.screen(0..7, is!(Member(ToMember::Vouch(_))));
+        ring.run_for(60 * SECOND)?;
+        assert!(ring.world.lift_snares().is_empty(), "the vouches go on");
+        let heir = MEMBERS.end;
+        assert!(ring.range_at(heir, &key).is_some());
+        MEMBERS.filter(|m| *m != dead).for_each(|m| ring.world.crash(m));
+        ring.run_for(10 * SECOND)?;
+        assert!(matches!(read(&mut ring, heir, &key, 86_400)?, (Some(_), Some(_))));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_member_that_is_cut_off_alone_answers_its_own_clients() -> Checked {
     let (mut ring, key) = vouched_ring()?;
     ring.world.cuts = vec![Cut::Apart(vec![2])];

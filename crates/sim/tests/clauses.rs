@@ -304,14 +304,14 @@ fn members_that_got_a_write_in_a_repeated_seal_do_not_disown_it() -> Checked {
     let (mut ring, key, start) = wide_ring_and_key(7)?;
     let next_bid = (ring.range_at(1, &key).unwrap().epoch + 1, 1);
     let newcomer = ring.join_at(ring.world.machines[7].id().previous(), 10);
-    ring.world.snare([1], is!(Orderer(Volunteer(_))));
+    ring.world.snare([1], is!(Orderer(Volunteer(..))));
     let offer = ring.await_snared(1)?;
-    ring.world.screen([1], is!(Orderer(Volunteer(_))));
+    ring.world.screen([1], is!(Orderer(Volunteer(..))));
     // An orderer seals a newcomer in only just after a round of heartbeats.
     ring.world.snare([7], is!(Election(Beat { order, .. }) if order.span.first == start));
     let beat = ring.await_snared(7)?;
     ring.world.deliver(beat);
-    ring.world.screen([1], is!(Orderer(Volunteer(_))));
+    ring.world.screen([1], is!(Orderer(Volunteer(..))));
     begin_a_put_that_reaches_only(&mut ring, &key, 2)?;
     ring.world.deliver(offer);
     ring.run_for(30 * MS)?;

@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
 
-use ringkeep_core::{Id, RangePhase, Span};
-use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
+use ringkeep_core::{Id, RangePhase};
+use ringkeep_sim::{Checked, Cut, Ring, Rows, SECOND, Settings, is};
 
 /// Not every seed shows a bug. An error in the set-up panics with words that no test expects.
 fn tell(story: impl Fn(u64) -> Checked) {
@@ -127,86 +127,6 @@ fn known_issue_a_quorum_has_no_first_state() {
         ring.world.lift_snares();
         ring.run_for(40 * SECOND)?;
         assert!(ring.get(1, &key)?.is_ok(), "a quorum has no first state");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the ring waited for a recovery")]
-fn known_issue_a_founder_that_restarts_as_the_ring_forms_is_not_believed() {
-    tell(|seed| {
-        let mut ring = Ring::new(seed, Settings::default());
-        ring.world.snare([1, 2], is!(Member(Installed { .. } | Sweep(_) | Prepare { .. }) | Election(_)));
-        (0..3).for_each(|m| _ = ring.join_at(Id((m as u128 + 1) << 126), m));
-        ring.wait(|ring| ring.world.machines[0].disk.holdings().iter().any(|it| it.1.roster.size() == 3))?;
-        ring.world.crash(0);
-        ring.run_for(SECOND)?;
-        ring.world.lift_snares();
-        ring.world.start(0);
-        ring.run_for(40 * SECOND)?;
-        let has_formed = ring.put(0, "k0")?.is_ok();
-        assert!(has_formed || ring.recover(0, Span::ALL)?);
-        ring.finish()?;
-        assert!(has_formed, "the ring waited for a recovery");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "a sound disk is blank")]
-fn known_issue_a_first_member_forgets_the_run_that_was_seated() {
-    tell(|seed| {
-        // Machine 1 agrees to the founder's offer, and stops before it hears of its seat.
-        let mut ring = Ring::new(seed, Settings::default());
-        ring.join_at(Id(1 << 126), 0);
-        ring.join_at(Id(2 << 126), 1);
-        ring.world.snare([1], is!(Member(Installed { .. } | Sweep(_) | Prepare { .. })));
-        ring.join_at(Id(3 << 126), 2);
-        ring.await_snared(1)?;
-        ring.world.crash(1);
-        ring.run_for(3 * SECOND)?;
-        // Its next run is seated in other ranges, while those that machine 0 owns are out of its hearing.
-        let key =
-            (0..).map(|n| format!("k{n}")).find(|key| Id::of_key(key.as_bytes()) < Id(1 << 126)).unwrap();
-        let id = Id::of_key(key.as_bytes());
-        ring.world.snare([1], is!(Member(Installed { span, .. }) if span.contains(id)));
-        ring.world.snare([0, 1, 2], is!(Member(Sweep(it)) if it.order.span.contains(id)));
-        ring.world.start(1);
-        ring.run_for(5 * SECOND)?;
-        restart(&mut ring, 2);
-        ring.world.lift_snares();
-        ring.run_for(60 * SECOND)?;
-        let holdings = ring.world.machines[1].disk.holdings();
-        let is_blank = holdings.iter().any(|(span, held)| span.contains(id) && held.blank);
-        assert!(ring.get(0, &key)?.is_ok() || !is_blank, "a sound disk is blank, and the range refuses");
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "a sound disk is blank")]
-fn known_issue_a_newcomer_forgets_the_run_that_one_members_seal_names() {
-    tell(|seed| {
-        // Only the orderer, machine 1, takes the seal that gives machine 3's seat to a newcomer.
-        let (mut ring, _) = filled(seed, 6, 20, Settings::default())?;
-        let id = ring.world.machines[1].id();
-        let seal = || is!(Member(Sweep(it)) if it.seal.is_some() && it.order.span.contains(id));
-        ring.world.snare([2, 3], seal());
-        let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 6);
-        ring.await_snared(2)?;
-        ring.world.screen([2, 3], seal());
-        ring.world.screen([2, 3], is!(Member(Prepare { order, .. }) if order.span.contains(id)));
-        ring.world.crash(1);
-        // The newcomer's next run finds a quorum unsealed, and takes it that no roster will name its last.
-        restart(&mut ring, newcomer);
-        ring.run_for(20 * SECOND)?;
-        (1..4).for_each(|m| restart(&mut ring, m));
-        ring.world.lift_snares();
-        for _ in 0..1_000 {
-            let holdings = ring.world.machines[newcomer].disk.holdings();
-            assert!(holdings.iter().all(|(_, held)| !held.blank), "a sound disk is blank");
-            ring.run_for(10 * MS)?;
-        }
         Ok(())
     });
 }

@@ -45,6 +45,7 @@ mod slow_disks;
 mod slow_lines;
 mod snapshots;
 mod sole_copies;
+mod stalls;
 mod storms;
 mod trails;
 mod twists;

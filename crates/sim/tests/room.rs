@@ -76,6 +76,26 @@ fn graves_that_keep_a_range_from_its_third_copy_are_purged() -> Checked {
 }
 
 #[test]
+fn many_graves_keep_a_range_from_its_third_copy_hardly_longer_than_a_few() -> Checked {
+    let tuning = Tuning { spent_reserve: 20_000, ..Tuning::default() };
+    let mut ring = Ring::formed(1, Settings { tuning, ..Settings::default() }, 0..3)?;
+    ring.fill(10)?;
+    let names = Vec::from_iter(ring.keys_of(1).take(12_000));
+    for names in names.chunks(500) {
+        let tags = Vec::from_iter(names.iter().map(|name| ring.begin_write(0, name, false)));
+        assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
+    }
+    ring.run_for(400 * SECOND)?;
+    let small = ring.join_at(Id(ring.world.machines[2].id().0 + 1), 3);
+    ring.world.machines[small].set_room(16 * VALUE_LEN as u64);
+    ring.world.destroy(2);
+    ring.wait(|ring| held(ring, 0) < names.len())?;
+    ring.run_for(10 * SECOND)?;
+    assert!(held(&ring, 0) < 1_000, "{} graves are left", held(&ring, 0));
+    Ok(())
+}
+
+#[test]
 fn graves_go_for_a_node_that_has_closed_for_want_of_room_and_not_for_a_leaver() -> Checked {
     for is_leaver in [false, true] {
         let tuning = Tuning { spent_reserve: 20_000, ..Settings::default().tuning };

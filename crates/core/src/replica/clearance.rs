@@ -27,7 +27,11 @@ const SLOW_ROUNDS_PER_FULL_ROUND: u32 = 2;
 const NOTICE_AFTER: Duration = secs(10);
 
 /// The parts of the ring that have yet to show that they don't name this node.
-pub(crate) struct Clearance(Vec<Walk>);
+pub(crate) struct Clearance {
+    walks: Vec<Walk>,
+    /// The parts that have shown it, each with its epoch.
+    unsealed: Vec<(Span, u64)>,
+}
 
 /// One arc, which is asked about a roster at a time, from its end back.
 struct Walk {
@@ -68,7 +72,8 @@ impl Clearance {
     /// Any number of nodes may have joined between this one and a cut-off range whose seat it has forgotten.
     pub fn begin(env: &mut Env) -> Clearance {
         let is_thorough = env.disk.history.may_have_lost_seats();
-        Clearance(vec![Walk::begin(env, is_thorough, env.cx.me.id(), env.cx.me.id(), None)])
+        let walks = vec![Walk::begin(env, is_thorough, env.cx.me.id(), env.cx.me.id(), None)];
+        Clearance { walks, unsealed: Vec::new() }
     }
 
     /// A span that was `offered` is asked about however far it is, as its orderer may have passed over many nodes.
@@ -77,25 +82,28 @@ impl Clearance {
         let is_thorough = kept("a-far-offer-is-followed-up");
         let offered = offered.iter().map(|span| (is_thorough, span.first.previous(), span.last));
         let arcs = offered.chain(and_all_near.then_some((false, me, me)));
-        Clearance(
-            arcs.map(|(is_thorough, start, at)| Walk::begin(env, is_thorough, start, at, None)).collect(),
-        )
+        let walks = arcs.map(|(is_thorough, start, at)| Walk::begin(env, is_thorough, start, at, None));
+        Clearance { walks: walks.collect(), unsealed: Vec::new() }
+    }
+
+    pub fn take_unsealed(&mut self) -> Vec<(Span, u64)> {
+        std::mem::take(&mut self.unsealed)
     }
 
     /// Sends what is due, and returns whether all is clear.
     pub fn pursue(&mut self, env: &mut Env) -> bool {
-        self.0.iter_mut().for_each(|walk| walk.pursue(env));
+        self.walks.iter_mut().for_each(|walk| walk.pursue(env));
         self.regroup(env);
-        self.0.is_empty()
+        self.walks.is_empty()
     }
 
     /// What has yet to be shown clear.
     pub fn rest(&self) -> Vec<Span> {
-        self.0.iter().flat_map(|walk| Span::of_arc(walk.start, walk.at)).collect()
+        self.walks.iter().flat_map(|walk| Span::of_arc(walk.start, walk.at)).collect()
     }
 
     pub fn say_why_a_leave_waits(&mut self, env: &mut Env) {
-        for walk in &mut self.0 {
+        for walk in &mut self.walks {
             if env.cx.now >= walk.notice_at {
                 walk.notice_at = Time::NEVER;
                 env.cx.notify(Notice::LeaveWaits(walk.at));
@@ -104,26 +112,26 @@ impl Clearance {
     }
 
     pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
-        if let Some(walk) = self.0.iter_mut().find(|walk| walk.tag == tag) {
+        if let Some(walk) = self.walks.iter_mut().find(|walk| walk.tag == tag) {
             walk.handle_found(env, found);
             self.regroup(env);
         }
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
-        if let Some(walk) = self.0.iter_mut().find(|walk| walk.tag == report.tag) {
-            walk.handle_report(env, from, report);
+        if let Some(walk) = self.walks.iter_mut().find(|walk| walk.tag == report.tag) {
+            self.unsealed.extend(walk.handle_report(env, from, report));
             self.regroup(env);
         }
     }
 
     /// Gives each node's range a walk of its own, as soon as it is known where the range begins.
     fn regroup(&mut self, env: &mut Env) {
-        self.0.retain(|walk| !walk.is_done);
-        while self.0.len() < WALKS_MAX
-            && let Some(rest) = self.0.iter_mut().find_map(|walk| walk.split_off(env))
+        self.walks.retain(|walk| !walk.is_done);
+        while self.walks.len() < WALKS_MAX
+            && let Some(rest) = self.walks.iter_mut().find_map(|walk| walk.split_off(env))
         {
-            self.0.push(rest);
+            self.walks.push(rest);
         }
     }
 }
@@ -235,9 +243,10 @@ impl Walk {
         placement::distinct_hosts(&around.successors, hosts_max + 1, comes_first).len() > hosts_max
     }
 
-    fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
+    /// With a quorum's last word, returns the part that is clear, and its epoch.
+    fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) -> Option<(Span, u64)> {
         let is_sound = |route: &&Route| route.roster.is_well_formed() && route.span.contains(self.at);
-        let Some(route) = report.route.as_ref().filter(is_sound) else { return };
+        let route = report.route.as_ref().filter(is_sound)?;
         let roster = &route.roster;
         if self.roster.as_ref().is_none_or(|known| known.epoch <= roster.epoch) {
             self.roster = Some(roster.clone());
@@ -245,7 +254,8 @@ impl Walk {
         if roster.seat_of(env.cx.me.id()).is_some() {
             // Its members may have lost this node's address, so it takes the seat without being told.
             member::learn_roster(env, route.span, roster);
-            return self.ask(env, &roster.seats);
+            self.ask(env, &roster.seats);
+            return None;
         }
         self.ask(env, &roster.seats);
         // A sealed member reports no state. Neither does one whose roster doesn't serve yet, but that names its seal.
@@ -258,10 +268,11 @@ impl Walk {
         }
         let words = self.asked.iter().filter_map(|asked| asked.word.as_ref());
         let alike = words.filter(|(other, _)| other.roster.nonce == roster.nonce);
-        if alike.clone().map(|(_, vote)| *vote).collect::<Votes>().is_quorum(roster.size()) {
-            let first = alike.map(|(other, _)| other.span.first).fold(route.span.first, Id::max);
-            self.step_back(env, first.previous());
-        }
+        alike.clone().map(|(_, vote)| *vote).collect::<Votes>().is_quorum(roster.size()).then_some(())?;
+        let clear =
+            Span::new(alike.map(|(other, _)| other.span.first).fold(route.span.first, Id::max), self.at);
+        self.step_back(env, clear.first.previous());
+        Some((clear, roster.epoch))
     }
 
     fn step_back(&mut self, env: &mut Env, to: Id) {

@@ -15,7 +15,7 @@ use crate::replica::rollback::old_runs::OldRuns;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
-use crate::types::{Contact, Id, Mode, Peer, Sender, Span, Time, kept};
+use crate::types::{Contact, Id, Mode, Peer, Roster, Sender, Span, Time, kept};
 use crate::wire::{Message, Reply, Route, ToOrderer};
 
 const SHORT_LISTING_MAX: usize = 32;
@@ -212,6 +212,13 @@ impl Env<'_> {
 
     pub fn latest_contact(&self, seat: &Peer) -> Contact {
         self.ring.latest_contact(self.cx, seat)
+    }
+
+    /// The newest that this node holds in a span, and those that have been announced to it.
+    pub fn known_rosters(&self, span: Span) -> Vec<(Span, Roster)> {
+        let held =
+            self.disk.slots.pieces(span).into_iter().map(|(part, it)| (part, it.newest_roster().clone()));
+        held.chain(self.announced.within(span, self.cx.now).map(|(part, it)| (part, it.clone()))).collect()
     }
 
     pub fn known_route(&self, id: Id) -> Option<Route> {

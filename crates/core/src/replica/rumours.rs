@@ -1,7 +1,7 @@
 //! Rule 25, for rosters: what a restarted node says of one may be made up.
 //!
 //! A run that a roster seats has learned of it since it began. Anyone else may have read it from a disk, so a second
-//! node must say the same. A message that fails this is dropped, as the network might have done.
+//! node must say the same, unless the roster is attested. A message that fails this is dropped, as the network might have done.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,11 +9,11 @@ use std::time::Duration;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
 use crate::context::config::REPLICAS_MIN;
-use crate::replica::aside;
 use crate::replica::env::Env;
+use crate::replica::{aside, member};
 use crate::rules::{Holding, Slot};
 use crate::types::{Id, Roster, Sender, Span, Time, Vote, kept, majority, ms};
-use crate::wire::{Message, ToElection, ToMember, Unproven};
+use crate::wire::{Message, Order, Route, ToElection, ToMember, Unproven};
 
 /// Of each kind. Those that are forgotten are said again.
 const WORDS_MAX: usize = 256;
@@ -90,17 +90,24 @@ impl Rumours {
             // A node that holds nothing of the span could not refute it, and would be grown onto.
             return !env.cx.config.has_outgrown(roster)
                 || known_parts(env, span, roster).gaps(&span.range()).next().is_none();
-        } else if roster.vote_of_run(from.id(), from.boot).is_some_and(|vote| vote.fresh) {
-            return true;
         }
-        let is_own = |word: &Word| word.from == from.id() && word.span == span && word.roster == *roster;
-        let mut backed = known_parts(env, span, roster);
         let others = self.words.iter().filter(|word| word.from != from.id() && word.roster == *roster);
-        backed.extend(others.map(|word| word.span.range()));
-        if backed.gaps(&span.range()).next().is_none() {
-            return true;
-        } else if !self.words.iter().any(is_own) {
+        let others = Vec::from_iter(others.map(|word| word.span.range()));
+        let is_backed = || {
+            let mut backed = known_parts(env, span, roster);
+            backed.extend(others.iter().cloned());
+            backed.gaps(&span.range()).next().is_none()
+        };
+        let is_believed = roster.vote_of_run(from.id(), from.boot).is_some_and(|vote| vote.fresh)
+            || is_backed()
+            || roster.is_attested_to(env.cx.me.id(), || env.cx.config.secret.attesting_key(), span);
+        // A node that takes no seat has nothing else to show for a second word, when the first is said again.
+        let is_own = |word: &Word| word.from == from.id() && word.span == span && word.roster == *roster;
+        if (!is_believed || !others.is_empty()) && !self.words.iter().any(is_own) {
             push(&mut self.words, Word { from: from.id(), span, roster: roster.clone(), ask_at: env.cx.now });
+        }
+        if is_believed {
+            return true;
         }
         if let Some(word) = self.words.iter_mut().find(|word| is_own(word) && word.ask_at <= env.cx.now) {
             word.ask_at = env.cx.now + ASK_INTERVAL;
@@ -140,15 +147,36 @@ impl Rumours {
     }
 }
 
-/// For a probe that is not believed. A seat that this disk has lost is blank whether or not its roster is true, and
-/// `check` should say so.
-pub(super) fn admit_lost_seat(env: &mut Env, from: &Sender, message: &Message) {
-    if let Message::Election(ToElection::Probe { order, roster, .. }) = message
-        && let Some(vote) = roster.vote_of(&env.cx.me)
-        && !env.disk.history.boots_in(order.span).contains(&roster.seats[usize::from(vote.seat)].boot)
+/// Doubt keeps a roster from being taken up, but not from being answered.
+pub(super) fn answer_unbelieved(env: &mut Env, from: &Sender, message: &Message) {
+    match message {
+        Message::Election(ToElection::Probe { order, roster, .. }) => {
+            admit_lost_seat(env, from, *order, roster)
+        }
+        Message::Election(ToElection::Announce { route, .. }) if kept("a-doubted-roster-is-answered") => {
+            tell_what_followed(env, from, route)
+        }
+        _ => {}
+    }
+}
+
+/// A ring successor that is no member may be the only node that a forgotten holder still talks to.
+pub(super) fn tell_what_followed(env: &mut Env, holder: &Sender, route: &Route) {
+    for (span, roster) in env.known_rosters(route.span) {
+        if roster.epoch > route.roster.epoch {
+            env.send_synced(env.disk.slots_barrier(), &holder.contact, ToMember::Installed { span, roster });
+        }
+    }
+    member::tell_of_recovery(env, &holder.contact, route.span, route.roster.epoch);
+}
+
+/// A seat that this disk has lost is blank whether or not its roster is true, and `check` should say so.
+fn admit_lost_seat(env: &mut Env, from: &Sender, Order { span, tag, .. }: Order, roster: &Roster) {
+    if let Some(vote) = roster.vote_of(&env.cx.me)
+        && !env.disk.history.boots_in(span, roster.epoch).contains(&roster.seats[usize::from(vote.seat)].boot)
     {
         let vote = Vote { blank: true, ..vote };
-        env.cx.send(&from.contact, ToElection::Opinion { tag: order.tag, vote, vacant: true });
+        env.cx.send(&from.contact, ToElection::Opinion { tag, vote, vacant: true });
     }
 }
 

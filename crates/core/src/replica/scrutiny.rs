@@ -104,7 +104,7 @@ fn need_at_orderer(message: &ToOrderer) -> Need<'_> {
         | ToOrderer::Poll(_)
         | ToOrderer::Accepted { .. }
         | ToOrderer::Reply { .. }
-        | ToOrderer::Volunteer(_)
+        | ToOrderer::Volunteer(..)
         | ToOrderer::Recalled { .. }
         | ToOrderer::NotesChecked(_)
         | ToOrderer::Untried { .. }
@@ -150,7 +150,7 @@ pub(super) fn passes(env: &mut Env, rumours: &mut Rumours, from: &Sender, messag
     let mut is_believed = |env: &mut Env, span, roster| {
         let is_believed = rumours.believes(env, from, span, roster);
         if !is_believed {
-            rumours::admit_lost_seat(env, from, message);
+            rumours::answer_unbelieved(env, from, message);
         }
         is_believed
     };

@@ -150,6 +150,11 @@ impl PastStates {
         Some((state.since?, place))
     }
 
+    /// Whether some of the span was last vouched for under an earlier roster.
+    pub fn predates(&self, span: Span, epoch: u64) -> bool {
+        self.0.iter().any(|it| it.since.is_some() && it.name.epoch < epoch && it.span.overlap(span).is_some())
+    }
+
     /// Drops the states that no get could take, and those of spans that the node has given up.
     pub fn tidy(&mut self, steady_micros: i64, is_held: impl Fn(Span) -> bool) {
         self.0.retain(|it| {

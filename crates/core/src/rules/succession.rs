@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use crate::placement::{HOSTS_MAX, are_apart, by_host};
-use crate::types::{Id, Peer, RosterInfo, hosts_min, kept, majority};
+use crate::types::{Id, Peer, RosterInfo, hosts_min, is_excused, kept, majority};
 
 /// Why a roster may not follow another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +45,13 @@ pub fn seats_a_host_twice(members: &[&Peer]) -> bool {
 /// Whether a fence is so far above an epoch that only a recovery explains it. The roster of that epoch has then ended.
 pub fn is_a_recovery_ahead(fence: u64, epoch: u64) -> bool {
     fence.saturating_sub(epoch) >= 1 << 31 && kept("an-ended-roster-leaps-no-fence")
+}
+
+/// Rule 25: whether some quorum of a chosen roster may have no sealed member but one that has restarted. The rest
+/// would then have no second word. An only member attests its seal as it draws it, as one that it finds may be made up.
+pub fn needs_attesting(old: &RosterInfo, next: &RosterInfo, has_sealed: impl Fn(&Peer) -> bool) -> bool {
+    let sealed = next.seats.iter().filter(|seat| !is_excused(seat) && has_sealed(seat));
+    old.size() > 1 && sealed.count() < majority(next.seats.len()) && kept("a-chosen-roster-is-attested")
 }
 
 /// `has_records` says which members of `old` have every record. A recovery is outside this rule.

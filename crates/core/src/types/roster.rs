@@ -8,7 +8,9 @@ use minicbor::{Decode, Encode};
 use rangemap::RangeInclusiveMap;
 
 use crate::types::codec::{self, Shared};
-use crate::types::{Boot, Features, FormerEras, Id, Peer, PeerInfo, Restarts, Span, TickBounds, kept};
+use crate::types::{
+    Attestation, Boot, Features, FormerEras, Id, Peer, PeerInfo, Restarts, Span, TickBounds, kept,
+};
 
 /// The nodes that hold a span during one epoch.
 #[derive(Clone, PartialEq, Eq, Encode, Decode)]
@@ -43,6 +45,8 @@ pub struct RosterInfo {
     pub restarts: Restarts,
     #[cbor(n(11), default, skip_if = "FormerEras::is_empty")]
     pub former_eras: FormerEras,
+    #[cbor(n(12), default, skip_if = "Attestation::is_empty")]
+    pub attestation: Attestation,
 }
 
 /// The spans that have a roster's `recovered_at` only through a merge, each with its own latest recovery.
@@ -89,6 +93,7 @@ impl RosterInfo {
             spared: Spared::default(),
             restarts: Restarts::default(),
             former_eras: FormerEras::default(),
+            attestation: Attestation::default(),
         }
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, Change, Edit, Failure, Request, Response, Span, TAG_LIFE, Table, Tag, TagRefusal, TrailTuning,
-    Write, reserved_key,
+    Answer, Change, Edit, Failure, Id, Request, Response, Span, TAG_LIFE, Table, Tag, TagRefusal,
+    TrailTuning, Write, reserved_key,
 };
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
@@ -75,6 +75,33 @@ fn a_recovered_range_takes_none_until_it_would_know_of_an_earlier_try() -> Check
     ring.wait(|ring| ring.put(0, &key).unwrap().is_ok())?;
     put_for(&mut ring, &key, 1, SECOND)?;
     ring.finish()
+}
+
+#[test]
+fn a_recovered_range_takes_them_after_a_minute_though_its_orderers_come_and_go() -> Checked {
+    for dies in [false, true] {
+        let mut ring = ring(0, 5)?;
+        let key = ring.keys_of(1).next().unwrap();
+        ring.allow_loss();
+        [1, 2].into_iter().for_each(|m| ring.world.destroy(m));
+        ring.run_for(5 * SECOND)?;
+        ring.recover(0, Span::ALL)?;
+        for host in [8, 9] {
+            ring.run_for(15 * SECOND)?;
+            let heir = ring.join_at(Id(ring.world.machines[1].id().0 + host as u128), host);
+            ring.run_for(15 * SECOND)?;
+            assert!(ring.range_at(heir, &key).unwrap().ordering);
+            if host == 8 {
+                let tag = ring.begin_keyed_put(0, &key);
+                assert_eq!(ring.wait_for(&[tag])?, [Err(Failure::Tag(TagRefusal::CannotTell))]);
+            }
+            if dies { ring.world.destroy(heir) } else { ring.world.leave(heir) }
+        }
+        ring.run_for(3 * SECOND)?;
+        put_for(&mut ring, &key, 1, SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
 }
 
 /// Its orderer's restart makes one range's ticks leap, so the other's dates say nothing of them.

@@ -280,7 +280,7 @@ fn a_wiped_node_that_has_moved_and_reaches_nobody_refuses_to_leave() -> Checked 
 #[test]
 fn a_starved_node_whose_offer_of_a_seat_was_never_taken_up_leaves_in_time() -> Checked {
     let mut ring = Ring::formed(1, Settings { latency: Latency::Wan, ..Settings::default() }, 0..4)?;
-    ring.world.snare(0..4, is!(Orderer(Volunteer(_))));
+    ring.world.snare(0..4, is!(Orderer(Volunteer(..))));
     let newcomer = ring.join();
     ring.run_for(3 * SECOND)?;
     ring.world.leave(newcomer);

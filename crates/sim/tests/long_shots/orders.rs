@@ -260,7 +260,7 @@ fn members_that_wake_hear_of_a_recovery_from_its_survivors() -> Checked {
     // Otherwise it would be a race between the survivors' reports and their own.
     ring.world.screen(
         [0, 5, 6],
-        is!(Member(Read(_) | Prepare { .. }) | Election(Beat { .. } | Probe { .. }) | Orderer(Volunteer(_))),
+        is!(Member(Read(_) | Prepare { .. }) | Election(Beat { .. } | Probe { .. }) | Orderer(Volunteer(..))),
     );
     ring.world.resume(4);
     read_through_those_that_return(&mut ring, &range, World::resume)
@@ -408,7 +408,7 @@ fn the_only_listed_member_may_restart_but_not_on_an_older_disk() -> Checked {
 #[test]
 fn full_newcomers_that_lack_nothing_are_seated() -> Checked {
     let (mut ring, range) = Range::filled(3, 4)?;
-    ring.world.screen([1], is!(Orderer(Volunteer(_))));
+    ring.world.screen([1], is!(Orderer(Volunteer(..))));
     let newcomers = [4, 5].map(|host| ring.join_at(Id(range.span.last.0 + host as u128), host));
     let copied =
         |ring: &Ring| newcomers.iter().map(|m| ring.world.machines[*m].disk.ids(Table::Records).len()).min();

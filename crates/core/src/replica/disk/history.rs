@@ -1,11 +1,12 @@
 //! What a disk remembers of its own past, so that an empty or an old one gives itself away.
 
 use minicbor::{Decode, Encode};
-use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
+use rangemap::RangeInclusiveMap;
 
 use super::rows::Rows;
 use super::{Meta, Slots};
 use crate::context::config::Config;
+use crate::rules::offered::Offered;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Boot, Id, Progress, Span, Table, kept};
 
@@ -26,13 +27,13 @@ struct Life {
     #[n(3)]
     follows_another: Option<bool>,
     /// The earlier boots that count only in some spans, as the rest of the ring has shown no seat of theirs.
-    #[cbor(n(4), default, skip_if = "Vec::is_empty")]
-    confined: Vec<(Boot, Vec<Span>)>,
+    #[cbor(n(5), default, skip_if = "Vec::is_empty")]
+    confined: Vec<(Boot, Offered)>,
 }
 
 impl Life {
-    fn spans_of(&self, boot: Boot) -> &[Span] {
-        self.confined.iter().find(|(it, _)| *it == boot).map_or(&[Span::ALL], |(_, spans)| spans)
+    fn confines_of(&self, boot: Boot) -> Option<&Offered> {
+        self.confined.iter().find(|(it, _)| *it == boot).map(|(_, offered)| offered)
     }
 }
 
@@ -81,9 +82,9 @@ impl History {
         &self.life.boots
     }
 
-    /// Those whose seats it may still take there.
-    pub fn boots_in(&self, span: Span) -> Vec<Boot> {
-        let counts = |boot: &Boot| self.life.spans_of(*boot).iter().any(|it| it.covers(span));
+    /// Those whose seats it may still take there, in a roster of that epoch.
+    pub fn boots_in(&self, span: Span, epoch: u64) -> Vec<Boot> {
+        let counts = |boot: &Boot| self.life.confines_of(*boot).is_none_or(|it| it.covers(span, epoch));
         self.life.boots.iter().copied().filter(counts).collect()
     }
 
@@ -131,15 +132,12 @@ impl History {
         rows.put(Table::Meta, Meta::Life.row(), &self.life);
     }
 
-    pub(super) fn forget_earlier_runs(&mut self, rows: &mut Rows, but_in: &[Span]) {
+    pub(super) fn forget_earlier_runs(&mut self, rows: &mut Rows, but_in: &Offered) {
         let Some((this, earlier)) = self.life.boots.split_last() else { return };
-        let but_in: RangeInclusiveSet<Id> = but_in.iter().map(|span| span.range()).collect();
-        let left = |boot: &Boot| {
-            let spans: RangeInclusiveSet<Id> =
-                self.life.spans_of(*boot).iter().map(|it| it.range()).collect();
-            (*boot, Vec::from_iter(spans.intersection(&but_in).map(|it| Span::from(&it))))
-        };
-        let confined = Vec::from_iter(earlier.iter().map(left).filter(|(_, spans)| !spans.is_empty()));
+        let left = earlier
+            .iter()
+            .map(|boot| (*boot, self.life.confines_of(*boot).map_or(but_in.clone(), |it| it.within(but_in))));
+        let confined = Vec::from_iter(left.filter(|(_, offered)| !offered.is_empty()));
         if confined.len() < earlier.len() || confined != self.life.confined {
             self.life.boots = confined.iter().map(|(boot, _)| *boot).chain([*this]).collect();
             self.life.confined = confined;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::replica::env::Env;
-use crate::types::{Id, Intake, Peer, Release, Time, kept, ms, secs};
+use crate::types::{AttestingKey, Id, Intake, Peer, Release, Span, Time, kept, ms, secs};
 use crate::wire::ToMember;
 
 /// How long a volunteer's word is good for.
@@ -14,6 +14,7 @@ const INVITE_PATIENCE: Duration = secs(5);
 /// A node that is passed over for its silence is asked this often, for as long as it is a candidate.
 const RETRY_GAP: Duration = secs(2);
 const MEMORY: Duration = secs(15);
+const KEYS_UNTIDIED_MAX: usize = 64;
 
 /// The nodes that this one has asked to take a seat.
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub(super) struct Candidates {
     asked: FxHashMap<Id, Candidate>,
     /// The latest that a promise has named. The notice may take seconds longer.
     release_min: Option<Release>,
+    /// Those of members too. They must never reach the disk.
+    keys: FxHashMap<Id, AttestingKey>,
 }
 
 struct Candidate {
@@ -98,7 +101,21 @@ impl Candidates {
         }
     }
 
-    pub fn tidy(&mut self, now: Time) {
-        self.asked.retain(|_, candidate| now - candidate.asked_at < MEMORY);
+    pub fn note_key(&mut self, node: Id, key: Option<AttestingKey>) {
+        self.keys.extend(key.map(|key| (node, key)));
+    }
+
+    pub fn key_of(&self, node: Id) -> Option<AttestingKey> {
+        self.keys.get(&node).copied()
+    }
+
+    pub fn tidy(&mut self, env: &Env) {
+        self.asked.retain(|_, candidate| env.cx.now - candidate.asked_at < MEMORY);
+        if self.keys.len() > KEYS_UNTIDIED_MAX {
+            let held = env.disk.slots.held(Span::ALL).map(|(_, held)| held);
+            let rosters = held.flat_map(|held| held.seal_state.seal.iter().chain([&held.roster]));
+            let seated = FxHashSet::from_iter(rosters.flat_map(|it| &it.seats).map(|seat| seat.id()));
+            self.keys.retain(|node, _| seated.contains(node) || self.asked.contains_key(node));
+        }
     }
 }

@@ -31,6 +31,7 @@ use self::claim::Claim;
 pub(crate) use self::claim::beat::{BEAT_INTERVAL, beat_interval};
 use self::claim::phase::state::Phase;
 use self::claim::phase::{Common, Fate};
+use self::claim::ticker::told::ToldDates;
 use self::claim::withdrawal::Withdrawals;
 use self::client::{Client, InBundle};
 use self::polls::Polls;
@@ -43,7 +44,7 @@ use crate::replica::member;
 use crate::rules::Fetched;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Contact, Exhibit, Id, Neighbourhood, Sender, Span, kept, ms};
-use crate::wire::{Class, Command, Refusal, Reply, Route, Submit, Surveyed, ToMember, ToOrderer};
+use crate::wire::{Class, Closed, Command, Refusal, Reply, Route, Submit, Surveyed, ToMember, ToOrderer};
 
 const WITNESSES_MAX: usize = 16;
 /// Clients' requests alone don't hold ballots up for so long.
@@ -59,6 +60,7 @@ pub(crate) struct Orderer {
     vouching: Vouching,
     candidates: Candidates,
     withdrawals: Withdrawals,
+    told_dates: ToldDates,
     /// Claims to advance before the node next sleeps, each by some ID in it.
     stirred: Vec<Id>,
     /// Hands every claim to any member that can take it, and makes no new ones.
@@ -124,9 +126,17 @@ impl Orderer {
     pub fn claim(&mut self, env: &mut Env, route: Route) {
         let is_free =
             self.overlapping(route.span).next().is_none() && !env.disk.drafts.stands_still(route.span);
-        if is_free && !self.is_resigning {
-            Claim::prepare(env, route).into_iter().for_each(|claim| self.insert(claim));
+        if is_free
+            && !self.is_resigning
+            && let Some(mut claim) = Claim::prepare(env, route)
+        {
+            self.told_dates.hand_to(env, &mut claim);
+            self.insert(claim);
         }
+    }
+
+    pub fn hear_dates(&mut self, env: &Env, span: Span, closed: &[Closed]) {
+        self.told_dates.hear(env, span, closed);
     }
 
     /// Gives up whatever this node's disk no longer promises to it. Call before acting on any claim.
@@ -221,11 +231,12 @@ impl Orderer {
             }
             ToOrderer::Reply { at, tag, reply } => self.handle_reply(env, from, (at, tag), reply),
             ToOrderer::Refused { span, epoch, reason } => self.handle_refusal(env, from, span, epoch, reason),
-            ToOrderer::Volunteer(peer) if peer.id() == from.id() => {
+            ToOrderer::Volunteer(peer, key) if peer.id() == from.id() => {
+                self.candidates.note_key(from.id(), key);
                 self.candidates.handle_volunteer(env, peer);
                 self.stirred.extend(self.claims.keys());
             }
-            ToOrderer::Volunteer(_) => {}
+            ToOrderer::Volunteer(..) => {}
             ToOrderer::Neighbours { at, around } => {
                 claim_at(&mut self.claims, at)
                     .into_iter()
@@ -272,8 +283,11 @@ impl Orderer {
             let Some(seat) = claim.roster.seat_of(from.id()) else { return };
             vote.seat = seat;
         }
-        if matches!(reply, Reply::Swept(.., Some(echo)) if !claim.awaits(from, (at, tag), echo)) {
-            return claim.note_answer(env, from);
+        if let Reply::Swept(.., Some(echo)) = reply {
+            self.candidates.note_key(from.id(), echo.key);
+            if !claim.awaits(from, (at, tag), echo) {
+                return claim.note_answer(env, from);
+            }
         }
         if claim.puts_off(env, from, &reply) {
             return;
@@ -441,8 +455,9 @@ impl Orderer {
         self.requests.sessions.tidy(env);
         self.requests.recalls.tidy(env.cx.now);
         self.requests.replaced.tidy(env.cx.now);
-        self.candidates.tidy(env.cx.now);
+        self.candidates.tidy(env);
         self.withdrawals.tidy(env);
+        self.told_dates.tidy(env);
         self.claims.values_mut().for_each(|claim| claim.fills.forget_idle(env.cx.now));
     }
 
@@ -475,6 +490,9 @@ impl Orderer {
         firsts.dedup();
         let mover = if firsts.is_empty() { None } else { self.only_mover(env) };
         for first in firsts {
+            let borders = self.claims.get(&first).into_iter().flat_map(Claim::borders);
+            let beside = borders.flat_map(|id| self.overlapping(Span::point(id)));
+            let awaited_beside = beside.flat_map(|claim| claim.fills.under_way()).collect();
             let Some(claim) = self.claims.get_mut(&first) else { continue };
             let (span, is_resigning) = (claim.span, self.is_resigning);
             let (requests, candidates) = (&mut self.requests, &mut self.candidates);
@@ -484,6 +502,7 @@ impl Orderer {
                 is_resigning,
                 may_move: mover.is_none_or(|mover| mover == first),
                 seal_patience: self.withdrawals.patience(claim),
+                awaited_beside,
             };
             match claim.advance(env, common) {
                 Fate::GoesOn => {}

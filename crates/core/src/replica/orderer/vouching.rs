@@ -14,12 +14,17 @@ use crate::rules::proof::orderers_copy_stands;
 use crate::types::{Ballot, Id, Span, Time, secs};
 use crate::wire::{AsOf, ToMember, Vouch};
 
+/// Time for three vouches, as one may be lost.
+const RENEWAL_TIME: Duration = secs(3);
+
 /// The vouching of one claim.
 struct Series {
     span: Span,
     ballot: Ballot,
     /// Until when members have asked for each gap, from one second up.
     wanted_until: [Time; GAP_S_MAX as usize],
+    /// Whether a few are owed to new members, once they have the records.
+    owes_renewal: bool,
     next_at: Time,
     open: Option<Reading>,
 }
@@ -50,13 +55,16 @@ impl Vouching {
                 span,
                 ballot,
                 wanted_until: Default::default(),
+                owes_renewal: false,
                 next_at: now,
                 open: None,
             });
             self.all.len() - 1
         });
-        let (series, gap_s) = (&mut self.all[at], gap_s.clamp(1, GAP_S_MAX));
-        series.wanted_until[usize::from(gap_s) - 1] = now + WISH_LIFE;
+        match gap_s.min(GAP_S_MAX).checked_sub(1) {
+            Some(nth) => self.all[at].wanted_until[usize::from(nth)] = now + WISH_LIFE,
+            None => self.all[at].owes_renewal = true,
+        }
         self.has_news = true;
     }
 
@@ -87,7 +95,12 @@ impl Vouching {
         self.all.retain_mut(|series| {
             // Claims that have merged need one series.
             let claim = claim_at(claims, series.span.last).filter(|claim| !served.contains(&claim.span));
-            let Some((claim, gap)) = claim.zip(series.gap(env.cx.now)) else { return false };
+            let Some(claim) = claim else { return false };
+            if series.owes_renewal && claim.followers.iter().all(|it| it.in_step || it.is_silent(env)) {
+                series.owes_renewal = false;
+                series.wanted_until[0] = series.wanted_until[0].max(env.cx.now + RENEWAL_TIME);
+            }
+            let Some(gap) = series.gap(env.cx.now) else { return series.owes_renewal };
             served.push(claim.span);
             series.advance(env, claim, gap, proposals);
             true

@@ -36,7 +36,7 @@ pub(super) struct Reads {
     backlog: Backlog,
     rereads: Rereads,
     versions: Versions,
-    wishes: vouches::Wishes,
+    pub wishes: vouches::Wishes,
     /// Far readers' reads that a write has just overtaken.
     overtaken: Vec<(Contact, Read)>,
 }

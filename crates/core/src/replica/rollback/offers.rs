@@ -10,6 +10,7 @@ use crate::replica::clearance::Clearance;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::env::Env;
 use crate::rules::Slot;
+use crate::rules::offered::Offer;
 use crate::types::{Id, Span, Time, kept, secs};
 use crate::wire::Route;
 
@@ -19,13 +20,10 @@ const HEARD_AFTER: Duration = secs(600);
 const ASK_AFTER: Duration = secs(5);
 const OFFERS_MAX: usize = 64;
 
-/// A span, and the epoch of the roster that asked.
-type Offer = (Span, u64);
-
 #[derive(Clone, PartialEq)]
 struct Question {
     offered: Vec<Span>,
-    /// Such a node may have missed a founder's first seal.
+    /// Such a node may have stopped before it had saved its first offer.
     holds_nothing: bool,
 }
 
@@ -35,7 +33,9 @@ pub(super) struct Offers {
     of_this_run: Vec<(Offer, Time)>,
     began: Time,
     clearance: Option<(Question, Clearance)>,
-    /// Whether no seat of an earlier run is left to hear of.
+    /// The epochs that quorums have shown this run unsealed, and without it.
+    unsealed: Vec<Offer>,
+    /// Whether the ring has answered, or been given up on.
     is_clear: bool,
     has_news: bool,
 }
@@ -56,19 +56,17 @@ impl Offers {
             of_this_run: Vec::new(),
             began: env.cx.now,
             clearance: None,
+            unsealed: Vec::new(),
             is_clear: env.cx.config.gateway,
             has_news: false,
         }
     }
 
-    /// A founder's first roster covers the whole ring, so a node that holds anything has heard what followed it.
     pub fn note(&mut self, Route { span, roster, .. }: &Route, now: Time) {
         let offer = (*span, roster.epoch);
-        if !roster.is_founders_first() {
-            self.has_news |= self.of_this_run.extract_if(.., |(known, _)| *known == offer).count() == 0;
-            self.of_this_run.push((offer, now));
-            self.of_this_run.drain(..self.of_this_run.len().saturating_sub(OFFERS_MAX));
-        }
+        self.has_news |= self.of_this_run.extract_if(.., |(known, _)| *known == offer).count() == 0;
+        self.of_this_run.push((offer, now));
+        self.of_this_run.drain(..self.of_this_run.len().saturating_sub(OFFERS_MAX));
     }
 
     pub fn has_heard_all(&self, env: &Env) -> bool {
@@ -79,7 +77,9 @@ impl Offers {
         self.is_clear |= self.has_heard_all(env);
         let is_open = |offer| unanswered(env, offer).next().is_some();
         let count = self.of_earlier_runs.len() + self.of_this_run.len();
-        self.of_earlier_runs.retain(|offer| !self.is_clear && is_open(*offer));
+        let has_heard_all = self.has_heard_all(env);
+        self.of_earlier_runs.retain(|offer| !has_heard_all && is_open(*offer));
+        self.unsealed.retain(|(span, _)| self.of_earlier_runs.iter().any(|it| it.0.overlap(*span).is_some()));
         self.of_this_run.retain(|(offer, since)| env.cx.now - *since < HEARD_AFTER && is_open(*offer));
         self.has_news |= self.of_earlier_runs.len() + self.of_this_run.len() < count;
     }
@@ -107,8 +107,19 @@ impl Offers {
         }
     }
 
+    /// The offered spans that have answered. A seal that few members have may yet be finished there.
+    pub fn unsealed(&self, env: &Env) -> Vec<Offer> {
+        let open = self.of_earlier_runs.iter().flat_map(|offer| unanswered(env, *offer));
+        let shown = |part: Span| {
+            self.unsealed.iter().filter_map(move |(span, epoch)| Some((part.overlap(*span)?, *epoch)))
+        };
+        open.flat_map(shown).filter(|_| kept("an-answered-offer-stays-open-above")).collect()
+    }
+
     /// A roster that names this node is taken up, which answers its offer.
     pub fn pursue(&mut self, env: &mut Env) {
+        let shown = self.clearance().map(Clearance::take_unsealed);
+        self.unsealed.extend(shown.into_iter().flatten());
         let question = self.question(env);
         self.clearance.take_if(|(about, _)| Some(&*about) != question.as_ref());
         if let Some(question) = question

@@ -7,7 +7,7 @@ use crate::replica::disk::Room;
 use crate::replica::env::Env;
 use crate::replica::orderer::requests::Requests;
 use crate::rules::apply::may_purge;
-use crate::types::{Id, Mode, Past, Span, Summary, Tick, ms, secs};
+use crate::types::{Id, Mode, Past, Span, Summary, Tick, kept, ms, secs};
 use crate::wire::Class;
 
 /// Long enough for a resend, and for a follower that is keeping up.
@@ -17,6 +17,8 @@ const RISES_A_LIFE: u32 = 24;
 const RISE_MIN: Duration = secs(5);
 const STEP_GRAVES: usize = 32;
 const STEP_GAP: Duration = ms(50);
+/// While graves keep a range from a node, each step takes a whole bucket, and follows the last one's quorum at once.
+const HURRIED_STEP: (usize, Duration) = (256, ms(2));
 /// Followers read a span again whole if they miss its graves, so it must be worth that: a part of the range, and of a reserve.
 const CROWDING_PARTS: u64 = 16;
 /// A leaver is closed too. With no heir it has nothing to copy, and has gone by then.
@@ -66,7 +68,12 @@ impl Claim {
             purging.next = None;
             return;
         };
-        purging.step_at = env.cx.wake_after(STEP_GAP);
+        // A spent member's reserve must outlast the tombstones.
+        let is_hurried =
+            self.is_crowded_by_graves(env) && !self.lacks_room(env) && kept("crowding-graves-go-at-once");
+        let (step_graves, step_gap) = if is_hurried { HURRIED_STEP } else { (STEP_GRAVES, STEP_GAP) };
+        let purging = &mut self.ticker.purging;
+        purging.step_at = env.cx.wake_after(step_gap);
         let is_busy = purging.last_seq.is_some_and(|seq| requests.proposals.has_unchosen(self.span, seq))
             || !env.cx.budget.has_room(Class::Request)
             || env.disk.is_congested();
@@ -79,8 +86,8 @@ impl Claim {
         trails.for_each(|trail| self.ticker.ticks.advance_to(trail.last_tick()));
         let due = records.iter().filter(|(.., record)| may_purge(record, horizon)).map(|(id, ..)| *id);
         let due: Vec<Id> = due.collect();
-        let mut put_off = due.get(STEP_GRAVES).copied();
-        for &id in due.iter().take(STEP_GRAVES).rev() {
+        let mut put_off = due.get(step_graves).copied();
+        for &id in due.iter().take(step_graves).rev() {
             // A write to a cold row would be missing from the orderer's own copy.
             if let Some(cell) = env.disk.cell(id) {
                 self.note_purged(cell.record.as_ref());

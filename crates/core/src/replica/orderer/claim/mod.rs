@@ -23,7 +23,7 @@ mod seating;
 mod steer;
 mod sweeps;
 mod tenure;
-mod ticker;
+pub mod ticker;
 mod ticks;
 pub mod withdrawal;
 
@@ -171,6 +171,7 @@ impl Claim {
         let phase = Phase::Preparing(Preparing {
             tag,
             promises: Promises::default(),
+            answered: Votes::default(),
             resend_at: env.cx.now,
             began: env.cx.now,
         });
@@ -183,7 +184,10 @@ impl Claim {
         let (timeout, lag) = (self.timeout(env), self.lag(env));
         let Phase::Preparing(preparing) = &mut self.phase else { return true };
         if env.cx.is_due(preparing.resend_at) {
-            preparing.resend_at = env.cx.wake_after(timeout);
+            // Only a promise ends a wait for the rest, so one must be asked for between its end and the bid's.
+            let until_wait_ends = Some(preparing.began + WAIT_FOR_THE_REST + lag - env.cx.now);
+            let wait = until_wait_ends.filter(|it| !it.is_zero()).map_or(timeout, |it| it.min(timeout));
+            preparing.resend_at = env.cx.wake_after(wait);
             let (tag, votes) = (preparing.tag, preparing.promises.votes());
             let order = Order { span: self.span, ballot: self.ballot, tag };
             // Any promise ends a wait for the rest that is over, so then all are asked.
@@ -210,11 +214,15 @@ impl Claim {
             return None;
         }
         preparing.promises.add(from, vote, seal_states);
+        preparing.answered.add(vote);
         preparing.promises.pass_over_former_orderer(&self.roster);
 
         let (votes, waited) = (preparing.promises.votes(), env.cx.now - preparing.began);
+        let answered = if kept("a-passed-over-promise-is-not-awaited") { preparing.answered } else { votes };
+        let patience_max = if kept("a-bid-outlasts-its-wait") { WAIT_FOR_THE_REST } else { Duration::MAX };
         let is_due = |(seat, it): (u8, &Follower)| {
-            !votes.has(seat) && it.is_expected(env) && waited < it.patience(env) + env.lag_of(&it.peer)
+            let patience = it.patience(env).min(patience_max) + env.lag_of(&it.peer);
+            !answered.has(seat) && it.is_expected(env) && waited < patience
         };
         let parts = preparing.promises.conclude_warily(
             &self.roster,
@@ -343,5 +351,64 @@ impl Claim {
 
     pub fn follower_mut(&mut self, id: Id) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.peer.id() == id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::rules::{Holding, Slot};
+    use crate::types::{RosterInfo, test_peer};
+    use crate::wire::Message;
+
+    /// This node has the last of four seats, and only the second shows a seal. The first is the former orderer, which
+    /// has restarted. A bad line has left the longest timeouts. Returns how long the bid took to win, if each request is answered after `trip`.
+    fn time_to_win(former_orderer_answers: bool, trip: Duration) -> Option<Duration> {
+        let mut bench = Bench::new();
+        let seats = Vec::from_iter((2..5).map(|key| test_peer(key, "a")).chain([bench.cx.me.clone()]));
+        let roster = Roster::new(RosterInfo::first(seats.clone()));
+        let next = Roster::new(RosterInfo { epoch: 2, ..(*roster).clone() });
+        let holding = Holding::new(roster.clone(), false);
+        for seat in &seats {
+            [500, 1500, 1800]
+                .into_iter()
+                .for_each(|took| bench.cx.links.note_round_trip(seat.id(), ms(took)));
+            assert_eq!(bench.cx.links.timeout(seat.id()), secs(2));
+        }
+        bench.holdings.disk.slots.set(Span::ALL, Slot::Held(holding.clone()));
+        let mut claim = Claim::prepare(&mut bench.env(), holding.route(Span::ALL)).unwrap();
+        let (began, mut on_their_way) = (bench.cx.now, Vec::new());
+        while claim.pursue_promises(&mut bench.env()) {
+            for ((to, _), messages) in bench.cx.outbox.drain() {
+                let [Message::Member(ToMember::Prepare { order, .. })] = messages[..] else { panic!() };
+                on_their_way.push((bench.cx.now + trip, roster.seat_of(to.id()).unwrap(), order.tag));
+                on_their_way.push((bench.cx.now, 3, order.tag));
+            }
+            let now = bench.cx.now;
+            let arrived = Vec::from_iter(on_their_way.extract_if(.., |(at, ..)| *at <= now));
+            for (_, seat, tag) in arrived.into_iter().filter(|it| it.1 != 0 || former_orderer_answers) {
+                let vote = Vote { fresh: seat != 0, ..Vote::fresh(seat) };
+                let state = SealState::new(Ballot::first(1), (seat == 1).then(|| next.clone()));
+                let run = (Boot(10 + u64::from(seat)), tag);
+                if claim.handle_promise(&bench.env(), run, vote, vec![(Span::ALL, state)]).is_some() {
+                    return Some(now - began);
+                }
+            }
+            bench.cx.now = now + ms(10);
+        }
+        None
+    }
+
+    #[test]
+    fn a_bid_does_not_wait_for_a_promise_that_it_has_passed_over() {
+        assert_eq!(time_to_win(true, ms(700)), Some(ms(700)));
+    }
+
+    #[test]
+    fn a_bids_wait_for_a_second_word_on_a_seal_ends_before_the_bid() {
+        for trip in (1..20).map(|tenths| ms(100 * tenths)) {
+            assert!(time_to_win(false, trip).is_some(), "{trip:?}");
+        }
     }
 }

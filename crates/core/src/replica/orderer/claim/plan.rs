@@ -42,6 +42,8 @@ pub(in crate::replica::orderer) struct Situation<'a> {
     pub members: &'a [Member],
     pub replicas: u8,
     pub serving: bool,
+    /// Nodes that the span is best off without, if others can have their seats.
+    pub passed_over: &'a [Id],
 }
 
 impl Situation<'_> {
@@ -72,7 +74,17 @@ impl Situation<'_> {
         let mut nodes: Vec<&Peer> =
             members.map(|member| &member.peer).chain(successors.iter().filter(is_candidate)).collect();
         nodes.sort_by_key(|peer| first.distance_to(peer.id()));
-        let best = seating.choose(nodes.iter().copied(), self.replicas).to_vec();
+        let mut best = seating.choose(nodes.iter().copied(), self.replicas).to_vec();
+        let mut left_out = Vec::new();
+        for node in self.passed_over {
+            let is_eligible = |peer: &Peer| peer.id() != *node && !left_out.contains(&peer.id());
+            let trial = placement::replicas(nodes.iter().copied(), self.replicas.into(), is_eligible);
+            if trial.len() == best.len() {
+                best = trial;
+                left_out.push(*node);
+            }
+        }
+        nodes.retain(|peer| self.member(peer).is_some() || !left_out.contains(&peer.id()));
         let is_short = self.members.iter().any(|member| member.is_pulling);
         let is_back =
             |peer: &Peer| is_short && self.member(peer).is_none() && best.contains(peer) && has_copy(peer);
@@ -220,7 +232,13 @@ mod tests {
         };
         let members: Vec<Member> = members.split_whitespace().map(member).collect();
         let ring: Vec<Peer> = others.split_whitespace().map(peer).collect();
-        let situation = Situation { me: members[0].peer.id(), members: &members, replicas, serving: true };
+        let situation = Situation {
+            me: members[0].peer.id(),
+            members: &members,
+            replicas,
+            serving: true,
+            passed_over: &[],
+        };
         let wanted = situation
             .goals(&mut Seating::default(), Id::MIN, &ring, |peer| peer.intake == Intake::Open, |_| false)
             .due;

@@ -9,9 +9,10 @@ use super::sweeps::state::Sweeps;
 use super::{Claim, Follower};
 use crate::replica::env::Env;
 use crate::replica::member;
+use crate::replica::orderer::candidates::Candidates;
 use crate::replica::rollback::old_runs;
 use crate::rules::succession;
-use crate::types::{Id, Opening, Peer, Roster, RosterInfo, excused, kept, majority};
+use crate::types::{Attestation, Id, Opening, Peer, Roster, RosterInfo, excused, kept, majority};
 use crate::wire::ToMember;
 
 impl Claim {
@@ -58,6 +59,7 @@ impl Claim {
             spared: self.roster.spared.clone(),
             restarts,
             former_eras: self.former_eras_for_seal(),
+            attestation: Attestation::default(),
             ..*self.roster
         };
         let is_tentative = self.may_regret(env, &next);
@@ -112,9 +114,19 @@ impl Claim {
         is_ready && self.confirm_seal(env)
     }
 
+    /// Rule 25: a chosen roster must be believed even from one node that has restarted.
+    fn attested_if_needed(&self, next: Roster, candidates: &Candidates) -> Roster {
+        let has_sealed = |seat: &Peer| self.follower_of(seat).is_some_and(|it| it.sweeps.is_done());
+        match succession::needs_attesting(&self.roster, &next, has_sealed) {
+            true => Roster::new(next.attested(self.span, |node| candidates.key_of(node))),
+            false => next,
+        }
+    }
+
     /// Tells old and new members of the next roster, and returns this node's claim under it, if any.
-    pub fn install(&mut self, env: &mut Env) -> Option<Claim> {
+    pub fn install(&mut self, env: &mut Env, candidates: &Candidates) -> Option<Claim> {
         let Phase::Sealing(Seal { next, drawn_at, .. }) = self.phase.clone() else { return None };
+        let next = self.attested_if_needed(next, candidates);
         let newcomers = next.seats.iter().filter(|seat| self.roster.seat_of(seat.id()).is_none());
         for peer in self.followers.iter().map(|follower| &follower.peer).chain(newcomers) {
             env.cx.send(&peer.contact, ToMember::Installed { span: self.span, roster: next.clone() });

@@ -117,6 +117,7 @@ impl Claim {
             members,
             replicas: env.cx.config.replicas,
             serving: self.roster.serving,
+            passed_over: &[],
         }
     }
 
@@ -169,6 +170,7 @@ impl Claim {
         candidates: &mut Candidates,
         around: &Neighbourhood,
         incarnation_due: u64,
+        awaited_beside: &[Id],
     ) {
         if !env.cx.is_due(self.bearings.steer_at) {
             return;
@@ -177,9 +179,11 @@ impl Claim {
         candidates.retry_shunned(env, &around.successors);
         let grace = self.grace(env, &around.successors);
         let members = self.members(env, grace);
-        let situation = self.situation(env, &members);
+        let passed_over = self.full_nodes_in_the_way(env, around, awaited_beside);
+        let by_itself = self.situation(env, &members);
+        let situation = Situation { passed_over: &passed_over, ..by_itself };
         let staying = members.iter().filter(|member| !member.is_broken).count();
-        let mut full_nodes = self.full_nodes_to_ask(env, &around.successors, staying);
+        let mut full_nodes = self.full_nodes_to_ask(env, &around.successors, staying, &passed_over);
         let release_min = env.cx.config.release_min.max(candidates.release_min());
         let is_available = |peer: &Peer| {
             let is_allowed = !peer.is_outdated() && Some(peer.release()) >= release_min;
@@ -188,16 +192,16 @@ impl Claim {
         let has_copy = |peer: &Peer| self.witnesses.iter().any(|witness| witness.id() == peer.id());
         let (seating, first) = (&mut self.bearings.own_choice, self.span.first);
         let Goals { due, best } = situation.goals(seating, first, &around.successors, is_available, has_copy);
-        let best_if = |nodes: &[Peer], is_available: &dyn Fn(&Peer) -> bool| {
+        let best_if = |situation: &Situation, nodes: &[Peer], is_available: &dyn Fn(&Peer) -> bool| {
             situation.goals(&mut Seating::default(), first, nodes, is_available, has_copy).best
         };
         full_nodes.retain(|full| {
             let if_willing = |peer: &Peer| peer == *full || is_available(peer);
-            best_if(&around.successors, &if_willing).contains(full)
+            best_if(&by_itself, &around.successors, &if_willing).contains(full)
         });
         self.bearings.is_ring_short_of_hosts = due.len() < hosts_min(situation.replicas);
         let is_full = |peer: &Peer| peer.intake == Intake::Full;
-        let with_full = || best_if(&around.successors, &|it| is_full(it) || is_available(it));
+        let with_full = || best_if(&by_itself, &around.successors, &|it| is_full(it) || is_available(it));
         let is_short_of_room = around.successors.iter().any(is_full) && with_full().iter().any(is_full)
             || due.len() < situation.replicas.into()
                 && around.successors.iter().any(|it| it.intake.is_closed());
@@ -206,7 +210,7 @@ impl Claim {
         self.bearings.is_at_rest = false;
 
         let is_placed = situation.is_seated_as(&due);
-        let differs_with = |all: Vec<Peer>| best_if(&all, &is_available) != best;
+        let differs_with = |all: Vec<Peer>| best_if(&situation, &all, &is_available) != best;
         let may_be_undone = || {
             self.bearings.reboot.is_some()
                 || self.with_rebooting_candidates(env, around).is_some_and(differs_with)
@@ -288,7 +292,7 @@ impl Claim {
             Some(_) if owes_respite && can_wait => {}
             Some(seats) if is_risky(&seats) && !self.has_just_heard_quorum(env) => {}
             Some(seats) if !self.is_time_settled(env, &seats) => {}
-            Some(seats) => self.seal_with(env, seats, anchor, serving),
+            Some(seats) => self.seal_with(env, candidates, seats, anchor, serving),
             None => {
                 self.bearings.is_at_rest =
                     is_whole && self.roster.serving && line.first().is_some_and(|it| env.cx.is_me(it))
@@ -321,7 +325,14 @@ impl Claim {
     }
 
     /// A founder's first seal also founds the archive, so it waits until there are hosts enough, and for its seeds or its permit.
-    fn seal_with(&mut self, env: &mut Env, mut seats: Vec<Peer>, anchor: Id, serving: bool) {
+    fn seal_with(
+        &mut self,
+        env: &mut Env,
+        candidates: &Candidates,
+        mut seats: Vec<Peer>,
+        anchor: Id,
+        serving: bool,
+    ) {
         if env.archive.lineage().is_none() {
             let may_found = if env.cx.is_lone() { !env.cx.config.has_seeds } else { env.cx.config.may_found };
             if seats.len() < hosts_min(env.cx.config.replicas) || !may_found {
@@ -330,7 +341,11 @@ impl Claim {
             env.archive.found(env.cx, env.disk);
         }
         seats.sort_by_key(|seat| self.span.first.distance_to(seat.id()));
-        let next = RosterInfo { anchor, serving, ..self.draw_up(env, seats) };
+        let mut next = RosterInfo { anchor, serving, ..self.draw_up(env, seats) };
+        // An only member's seal is chosen once it is on the disk, and a later run that finds it has no keys.
+        if self.roster.size() == 1 && kept("a-founders-seal-is-attested") {
+            next = next.attested(self.span, |node| candidates.key_of(node));
+        }
         self.seal_into(env, Roster::new(next));
     }
 

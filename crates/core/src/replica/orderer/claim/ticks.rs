@@ -12,7 +12,7 @@ use crate::types::{
     Birth, FormerEra, Id, Past, Record, Sender, Span, Tag, Tick, TickBounds, TickHistory, Write, kept,
     least_elsewhere, secs,
 };
-use crate::wire::{Reply, SweepEcho};
+use crate::wire::{Closed, Reply, SweepEcho};
 
 const REVIEW_GAP: Duration = secs(1);
 /// An entry node's clock may be so far ahead of the members' at no cost.
@@ -147,6 +147,17 @@ impl Claim {
         self.ticker.note_clock(&self.roster, member, clock, now, expected);
     }
 
+    /// With no past, the next orderer of a recovered range would take no tag. Nor would one with a higher horizon.
+    fn needs_a_later_past(&self) -> bool {
+        let TickBounds { past, horizon, .. } = self.ticker.ticks.offered();
+        past.recent < self.ticker.crowded_to.max(horizon)
+            || past.recent == Tick::default() && self.roster.recovered_at != 0
+    }
+
+    pub fn dates_for_beat(&self, env: &Env) -> Vec<Closed> {
+        if self.needs_a_later_past() { self.ticker.dates.young(env.cx.pace.real_now()) } else { Vec::new() }
+    }
+
     /// Call it ahead of the sweeps, which carry what it offers.
     pub fn raise_bounds(&mut self, env: &mut Env) {
         let (now, is_pass_due) = (env.cx.now, self.pass_at <= env.cx.now);
@@ -175,11 +186,8 @@ impl Claim {
             // An idle range's own passes come often enough to carry the ceiling.
             let is_low =
                 ticks.offered().ceiling - ticks.now() < if is_pass_due { lead * 3 / 4 } else { lead / 4 };
-            let (real_now, told) = (env.cx.pace.real_now(), ticks.offered().past.recent);
-            // With no past, the next orderer of a recovered range would take no tag. Nor would one with a higher horizon.
-            let is_needed = told < self.ticker.crowded_to.max(ticks.offered().horizon)
-                || told == Tick::default() && self.roster.recovered_at != 0;
-            let is_past_stale = is_needed && real_now - self.ticker.raised_at >= PAST_GAP;
+            let real_now = env.cx.pace.real_now();
+            let is_past_stale = self.needs_a_later_past() && real_now - self.ticker.raised_at >= PAST_GAP;
             let dating = self.ticker.dating(&env.cx.ring_clock).filter(|_| env.cx.config.requires_0_5);
             let is_redated =
                 dating.zip(ticks.offered().dating).is_some_and(|(new, old)| new.differs_from(old));

@@ -112,9 +112,18 @@ impl Claim {
         let (known, audited) = (&follower.peer, follower.audited);
         let (order, knows) = (self.order(self.span, tag), (known.boot, known.incarnation));
         let sent_at = Some(env.cx.mark());
+        let closed = if self.beat.is_latest(tag) { self.dates_for_beat(env) } else { Vec::new() };
         env.cx.send(
             to,
-            ToElection::Beat { order, settled: self.beat.settled, knows, is_adrift, sent_at, audited },
+            ToElection::Beat {
+                order,
+                settled: self.beat.settled,
+                knows,
+                is_adrift,
+                sent_at,
+                audited,
+                closed,
+            },
         );
     }
 

@@ -38,11 +38,12 @@ impl Fills {
 
     /// The records of a copy may themselves have made it full, and giving up would only empty it again.
     pub fn is_willing(&self, peer: &Peer) -> bool {
-        peer.intake == Intake::Open || peer.intake == Intake::Full && self.is_under_way(peer.id())
+        peer.intake == Intake::Open
+            || peer.intake == Intake::Full && self.under_way().any(|node| node == peer.id())
     }
 
-    fn is_under_way(&self, node: Id) -> bool {
-        self.0.iter().any(|filling| filling.node == node && filling.answer.is_some())
+    pub fn under_way(&self) -> impl Iterator<Item = Id> {
+        self.0.iter().filter(|filling| filling.answer.is_some()).map(|filling| filling.node)
     }
 
     /// For the claim under the next roster. A node that has just been seated has missed writes, and starts again.

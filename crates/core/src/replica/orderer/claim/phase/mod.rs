@@ -48,6 +48,8 @@ pub(in crate::replica::orderer) struct Common<'a> {
     /// False while the line has room for only one far claim's move, and that is another's.
     pub may_move: bool,
     pub seal_patience: Duration,
+    /// The nodes that are copying for the claims on either side.
+    pub awaited_beside: Vec<Id>,
 }
 
 impl Claim {
@@ -102,6 +104,7 @@ impl Claim {
                             common.candidates,
                             &around,
                             common.requests.sessions.incarnation_due(),
+                            &common.awaited_beside,
                         );
                     }
                 }
@@ -113,7 +116,7 @@ impl Claim {
         self.purge_graves(env, common.requests);
         if self.is_ready_to_install(env) {
             common.requests.note_sealed(env, self.span, self.ballot);
-            let mut next = self.install(env);
+            let mut next = self.install(env, common.candidates);
             // No other orderer can have come between, unless this one has to bid.
             next.iter_mut().filter(|it| it.takes_requests()).for_each(|it| it.tenure = self.tenure.clone());
             return Some(next.into_iter().collect());

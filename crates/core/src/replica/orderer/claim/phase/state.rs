@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::rules::{Promises, Resolve};
+use crate::rules::{Promises, Resolve, Votes};
 use crate::types::{Contact, Roster, Time};
 
 #[derive(Clone, Debug)]
@@ -75,6 +75,8 @@ impl Seal {
 pub struct Preparing {
     pub tag: u64,
     pub promises: Promises,
+    /// Also those whose promises were passed over.
+    pub answered: Votes,
     pub resend_at: Time,
     pub began: Time,
 }

@@ -5,11 +5,13 @@ use std::time::Duration;
 use crate::context::pace::RealTime;
 use crate::context::ring_clock::{RingClock, TOLERANCE};
 use crate::types::{Past, Tick, least_elsewhere, ms};
-use crate::wire::RingTime;
+use crate::wire::{Closed, RingTime};
 
 const SAMPLE_GAP: Duration = ms(250);
 /// Samples thin out with age, and stay no further apart than this part of it.
 const AGE_PARTS: u32 = 8;
+/// Between the samples that members are told.
+const TOLD_GAP: Duration = ms(8_000);
 
 #[derive(Clone, Copy, Debug)]
 struct Sample {
@@ -68,6 +70,25 @@ impl Dates {
     pub fn note_past(&mut self, past: Past, now: RealTime) {
         let told = [(past.recent, Past::RECENT_AGE), (past.old, Past::OLD_AGE)];
         self.add(told.map(|(closed, earlier_age)| Sample { closed, at: now, earlier_age }), now);
+    }
+
+    /// A few of the samples that are too young for the past, from the oldest on.
+    pub fn young(&self, now: RealTime) -> Vec<Closed> {
+        let mut young = Vec::from_iter(self.samples.iter().filter(|it| it.age(now) < Past::RECENT_AGE));
+        young.dedup_by(|younger, older| older.age(now) - younger.age(now) < TOLD_GAP);
+        young.iter().map(|it| Closed { tick: it.closed, age_ms: it.age(now).as_millis() as u32 }).collect()
+    }
+
+    pub fn told(young: &[Closed], clock: &RingClock, now: RealTime) -> Dates {
+        let mut dates = Dates::default();
+        dates.follow(clock, now);
+        let sample = |it: &Closed| Sample { closed: it.tick, at: now, earlier_age: ms(it.age_ms.into()) };
+        dates.add(young.iter().map(sample).filter(|it| it.earlier_age < Past::RECENT_AGE), now);
+        dates
+    }
+
+    pub fn has_younger_than(&self, age: Duration, now: RealTime) -> bool {
+        self.samples.last().is_some_and(|last| last.age(now) < age)
     }
 
     /// Takes in another claim's, of the same span.

@@ -1,6 +1,7 @@
 //! What a claim's ticks follow, and who has synced its bounds.
 
 mod dates;
+pub mod told;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

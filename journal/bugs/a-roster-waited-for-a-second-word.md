@@ -1,0 +1,13 @@
+# A range with five of seven members up waited for good
+
+**Found by** an independent test of operators' orders, on real processes, and by the simulator's seed 880100495. 0.5.0 brought it in.
+
+**How it showed.** A site with four of a range's seven members lost its uplink as one of them left, and then its power. One of its machines came back. The range refused everything until `recover`, though its new roster had four fresh members and that machine.
+A founder that restarted just as its ring first had three hosts left the ring unformed in the same way.
+
+**Cause.** The site's four votes chose the seal, and it was installed without the rest. Only the restarted node then knew the roster. The others wanted a second word, and it refused the old roster.
+
+**Fix.** Such a roster [is attested](../decisions/a-chosen-roster-is-attested.md), which has the cost too.
+
+**Tests.** In `crates/sim/tests/stalls.rs`, `a_roster_that_only_a_restarted_node_knows_serves` and `a_ring_forms_though_its_founder_restarts_before_the_others_have_heard`.
+The second was a known issue. It now also stops the founder between its seal and the installing.
