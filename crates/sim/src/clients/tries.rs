@@ -57,11 +57,10 @@ impl Tried {
 
     /// For all that a node is told, it may have been tried before a recovery, which can lose that try's note.
     fn may_predate_a_recovery(&self, world: &World) -> bool {
-        let Some(at) = world.last_recovery_of(ringkeep_core::Id::of_key(&self.write.key)) else {
-            return false;
-        };
+        let id = ringkeep_core::Id::of_key(&self.write.key);
+        let Some(at) = world.last_recovery_of(id) else { return false };
         // An orderer is told only of dates as old as a tag's life, so a new one starts its own afresh.
-        let dated_from = at.max(world.last_bid());
+        let dated_from = at.max(world.last_bid_for(id).unwrap_or(at));
         self.first_at < at + TAG_LIFE.as_micros() as u64 + CLOCKS_ALLOWANCE
             && (!self.says_first_try || self.first_at < dated_from + FIRST_TRY_LOOK_BACK)
     }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use rangemap::RangeInclusiveMap;
 use ringkeep_core::rules::Holding;
-use ringkeep_core::{Batch, Id, Peer, Roster, Row, Span, Table, decode_set_aside};
+use ringkeep_core::wire::ToMember;
+use ringkeep_core::{Batch, Id, Message, Packet, Peer, Roster, Row, Span, Table, decode_set_aside};
 
 use super::World;
 use crate::disk::holding_in;
@@ -17,8 +18,8 @@ pub(crate) struct Ledger {
     installed: Vec<(Span, Roster)>,
     /// When each recovery's epoch first reached a disk.
     recoveries: BTreeMap<u64, Micros>,
-    /// When a node last bid to order some range.
-    pub bid_at: Micros,
+    /// When a node last bid to order each span.
+    bids: RangeInclusiveMap<Id, Micros>,
     /// Records that nobody writes any more, in a run whose only events are joins and leaves.
     pub watched: Vec<Id>,
 }
@@ -132,8 +133,17 @@ impl World {
         self.ledger.as_ref()?.newest.get(&id)
     }
 
-    pub(crate) fn last_bid(&self) -> Micros {
-        self.ledger.as_ref().map_or(0, |ledger| ledger.bid_at)
+    pub(super) fn enter_bids(&mut self, packet: &Packet) {
+        let Some(ledger) = &mut self.ledger else { return };
+        for message in &packet.messages {
+            if let Message::Member(ToMember::Prepare { order, .. }) = message {
+                ledger.bids.insert(order.span.range(), self.now);
+            }
+        }
+    }
+
+    pub(crate) fn last_bid_for(&self, id: Id) -> Option<Micros> {
+        self.ledger.as_ref()?.bids.get(&id).copied()
     }
 
     pub(crate) fn last_recovery_of(&self, id: Id) -> Option<Micros> {

@@ -55,11 +55,7 @@ impl Flight {
 impl World {
     pub(super) fn transmit(&mut self, source: usize, from: Sender, Transmit { to, packet, bulk }: Transmit) {
         let sent = self.now;
-        if let Some(ledger) = &mut self.ledger
-            && packet.messages.iter().any(crate::is!(Member(Prepare { .. })))
-        {
-            ledger.bid_at = sent;
-        }
+        self.enter_bids(&packet);
         let flight =
             |packet| Flight { source, sent, from, to, packet, flow: None, wrapping: None, counter: None };
         if self.machines[source].uplink.is_some() {
