@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ringkeep_core::{RangePhase, Tuning};
-use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, is};
 
 #[test]
 fn a_get_of_an_unwritten_key_waits_for_no_sync_of_another_key_or_of_a_sweep() -> Checked {
@@ -222,4 +222,25 @@ fn late_writes_go_through_no_relay_while_their_orderer_answers_gets() -> Checked
     }
     assert_eq!(relayed(&mut ring), before);
     ring.finish()
+}
+
+/// Each record that it takes puts its disk past the limit of its backlog, just as the digest behind that record arrives.
+#[test]
+fn a_member_whose_disk_is_behind_is_mended_without_a_timeout_for_each_record() -> Checked {
+    for seed in 0..3 {
+        let tuning = Tuning { disk_backlog_max: 2000, ..Tuning::default() };
+        let mut ring = Ring::formed(seed, Settings { tuning, sync: 10 * MS, ..Settings::default() }, 0..3)?;
+        ring.pad_values_to(20_000);
+        let keys: Vec<_> = ring.keys_of(1).take(12).collect();
+        ring.world.cuts.push(Cut::Apart(vec![2]));
+        for key in &keys {
+            assert!(ring.put(1, key)?.is_ok());
+        }
+        ring.world.cuts.clear();
+        ring.run_for(15 * SECOND)?;
+        let [orderers, members] = [1, 2].map(|m| ring.range_at(m, &keys[0]).map(|range| range.digest));
+        assert_eq!(orderers, members, "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
 }
