@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ringkeep_core::wire::{TimeCheck, ToTransfer};
-use ringkeep_core::{Intake, Message};
+use ringkeep_core::{Intake, Message, OverlayMessage};
 use ringkeep_sim::luck::assert_every_seed;
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
@@ -142,4 +142,22 @@ fn known_issue_a_ready_node_refuses_writes_after_a_power_cut() {
         }
         Ok(ring.wait_for(&puts)?.iter().all(Result::is_ok))
     });
+}
+
+/// Its peers' full lines drop their answers. After 15 s it would go on with half a table, and refuse writes.
+#[test]
+fn a_newcomer_whose_pulls_go_unanswered_keeps_asking_for_its_first_table() -> Checked {
+    let settings = Settings { table_capacity: 1000, latency: Latency::Flat(400 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(0, settings, 0..5)?;
+    let newcomer = ring.join();
+    let mut answered_at = Vec::new();
+    for _ in 0..150 {
+        ring.world.screen([newcomer], is!(Overlay(OverlayMessage::Pulled(_))));
+        ring.run_for(100 * MS)?;
+        answered_at.extend(ring.world.lift_snares().first().map(|_| ring.world.now));
+    }
+    answered_at.push(ring.world.now);
+    let longest_gap = answered_at.windows(2).map(|pair| pair[1] - pair[0]).max();
+    assert!(longest_gap.is_some_and(|gap| gap < 2500 * MS), "{answered_at:?}");
+    ring.finish()
 }

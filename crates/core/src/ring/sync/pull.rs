@@ -13,6 +13,8 @@ use crate::wire::ring::{OverlayMessage, Pull, Pulled};
 /// Pulls run side by side in this many parts of the ring.
 pub(super) const LANES: usize = 4;
 const PULL_GAP: Duration = ms(60);
+/// A node that has yet to fill its first table backs off no further. It would go on without, and refuse writes.
+const FIRST_TABLE_WAIT_MAX: Duration = ms(2000);
 const STRAGGLER_WAIT: Duration = ms(50);
 const REFUSAL_PAUSE: Duration = ms(250);
 /// After so many refusals in a row no table is likely to be whole, as when the whole ring has restarted.
@@ -109,11 +111,12 @@ impl Sync {
             env.cx.send(&source, OverlayMessage::Pull(Pull { serial, first, last, is_desperate, hashes }));
             lane.flight =
                 Some(Flight { serial, shards: first..=last, sent: env.cx.now, held, received: 0, end: None });
-            lane.due = Some(
-                env.cx.now
-                    + (2 << (lane.timeouts / 2).min(2)) * env.cx.links.timeout(source.id())
-                    + env.own_delay(),
-            );
+            let least = 2 * env.cx.links.timeout(source.id());
+            let mut wait = least * (1 << (lane.timeouts / 2).min(2));
+            if env.view.first_table_at().is_none() {
+                wait = wait.min(least.max(FIRST_TABLE_WAIT_MAX));
+            }
+            lane.due = Some(env.cx.now + wait + env.own_delay());
         }
         env.view.signals.wake_at(self.next_timer());
     }
