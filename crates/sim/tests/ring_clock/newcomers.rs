@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ringkeep_sim::Workload;
-use ringkeep_sim::luck::assert_every_seed;
+use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 
 use super::*;
 
@@ -70,4 +70,32 @@ fn a_leave_in_a_storm_moves_no_range_onto_newcomers_before_the_news() -> Checked
         ring.finish()?;
     }
     Ok(())
+}
+
+/// A write that names one roster after another may be left with members that its entry node had yet to hear of.
+#[test]
+fn writes_keep_up_with_ranges_that_grow_in_a_storm() -> Checked {
+    demand_no_worse(16, Measured { misses: 2, seeds: 300 }, |seed| {
+        let founders = 3 + seed as usize % 3;
+        let settings = Settings { replicas: 7, latency: Latency::Wan, sync: 30 * MS, ..Settings::default() };
+        let settings = Settings { table_capacity: 1000, tuning: Default::default(), ..settings };
+        let mut ring = Ring::formed(seed, settings, 0..founders)?;
+        ring.run_for(15 * SECOND)?;
+        let (mut puts, mut leavers) = (Vec::new(), 0..founders);
+        for step in 0..300 {
+            if step == 20 || (20..200).contains(&step) && ring.world.rng.u8(..60) == 0 {
+                let count = ring.world.rng.usize(3..=8).min(22 - ring.world.machines.len());
+                (0..count).for_each(|_| _ = ring.join());
+            }
+            if (20..200).contains(&step) && ring.world.rng.u8(..50) == 0 {
+                leavers.next().into_iter().for_each(|m| ring.world.leave(m));
+            }
+            let entries = ring.world.select(|it| it.is_ready() && !it.is_leaving());
+            if let Some(entry) = ring.world.rng.choice(entries) {
+                puts.push(ring.begin_write(entry, &format!("k{step}"), true));
+            }
+            ring.run_for(30 * MS)?;
+        }
+        Ok(ring.waits(&puts)?.longest() < 2500 * MS)
+    })
 }

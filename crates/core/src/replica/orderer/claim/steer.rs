@@ -132,6 +132,12 @@ impl Claim {
         env.ring.weather().turn_of(self.span.last, self.bearings.best.1).filter(|_| lacks_nothing)
     }
 
+    /// Whether a step can wait a moment for the sake of writes. So it can for a range that is growing, once it serves.
+    fn has_copies_to_wait(&self, env: &Env, due: &[Peer]) -> bool {
+        let seats = self.followers.len();
+        seats >= due.len() || self.roster.serving && seats >= hosts_min(env.cx.config.replicas)
+    }
+
     /// Writes that arrived while most of their members were away lose that time. So they are left to end first.
     /// Likewise, entry nodes refuse the writes of members most of which they have yet to hear of.
     fn turn_to_move_back(&self, env: &Env, members: &[Member], due: &[Peer]) -> Option<Time> {
@@ -147,7 +153,7 @@ impl Claim {
             !it.is_broken && is_serving && it.peer.fitness() == Fitness::Good
         };
         let may_wait = env.cx.now < changed + RETURN_TIME
-            && members.len() >= due.len()
+            && self.has_copies_to_wait(env, due)
             && members.iter().all(is_sound)
             && !self.followers.iter().any(|it| it.is_silent(env))
             && !self.has_stale_seat(env, 0)
@@ -286,8 +292,10 @@ impl Claim {
         // After a pause of this process, the member that seems long dead may be back, and another have lost its disk.
         let is_risky =
             |seats: &[Peer]| seats.iter().any(needs_word) || self.seat_to_excuse(env, seats).is_some();
-        let can_wait =
-            is_intact && members.len() >= due.len() && self.roster.serving && self.roster.keeps_trails();
+        let can_wait = is_intact
+            && self.has_copies_to_wait(env, &due)
+            && self.roster.serving
+            && self.roster.keeps_trails();
         match next_seats {
             Some(_) if owes_respite && can_wait => {}
             Some(seats) if is_risky(&seats) && !self.has_just_heard_quorum(env) => {}

@@ -120,9 +120,11 @@ impl Forward {
             }
             Outcome::Expired { route, .. } => {
                 let orderer = attempt.orderer.clone();
+                // A date for a later roster is good at once, and may not be for long.
+                let has_news = route.as_ref().is_some_and(|it| self.timing.is_news(it));
                 self.timing.note_expired(env, attempt.expiry.as_ref(), route.as_ref());
                 self.enter(seeking);
-                self.date_again(env, orderer)
+                if has_news { self.date_for(env, orderer) } else { self.date_again(env, orderer) }
             }
         }
     }
