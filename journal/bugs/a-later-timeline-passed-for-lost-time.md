@@ -17,6 +17,8 @@ A postmark now tells the age of its timeline. One from the future of a later tim
 
 **Tests.** `neighbours_that_start_on_a_later_time_restart_no_sound_node`, which was an expected failure.
 
+The simulator's judge went on excusing any new run within 10 s of two timelines being told. That excuse is gone. It still excuses one within 10 s of a revert, as a run that takes its time from the reverted node has lost time too.
+
 ## A slow answer left a newcomer ahead
 
 Another seed had the same ending on one timeline. A newcomer's question was 1.4 s late, and its wall clock was ahead by about as much. The answer fitted its clock, so it kept it, and sent postmarks from everybody's future.

@@ -16,7 +16,7 @@ The wait for the table ends after 5 s, as some node is always returning to a lar
 
 My first form spared a node with no successor on another host, so as not to shut out a ring on one host. But a member that was cut off has no successor at all. Its rosters now count too.
 
-**Tests.** `a_node_that_is_back_and_ready_refuses_no_write`, and `a_node_that_reads_but_is_catching_up_*` in crates/api/tests/readiness.rs.
+**Tests.** `a_node_that_is_back_and_ready_refuses_no_write`, and `a_node_that_reads_but_is_catching_up_*` in crates/api/tests/readiness.rs. The scenario then passed 12 runs of 12, on a busy machine.
 
 **Cost.** In those stories a node is ready 0.2 to 0.6 s later after a cut. No message, and no request waits.
 

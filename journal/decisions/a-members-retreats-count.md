@@ -1,5 +1,7 @@
 # A member's steps back count against writes
 
+> Superseded by [An old write replaces no newer one](an-old-write-replaces-no-newer-one.md), as to the second option.
+
 **Problem.** One right clock among slow ones is, to every node, one fast clock among right ones. In the first ring a held write must be refused sooner. In the second, one clock must not stop writes.
 [An earlier reading](late-writes-that-are-left.md) took that for a reason to do nothing. But the two demands meet only in writes that are old, and a calm ring has none.
 
@@ -30,6 +32,6 @@ The first form forgot what the right clock had gained since its last step. In th
 
 With one member at 108%, 150% or 200%, a put that is held up for 2 s is still saved.
 
-**Why no switch.** The steps travel in a new field of a question about the time, and the write's age in one of its date. Older nodes skip both. The rule holds where the entry node, the orderer and that member run 0.5.1.
+**Why no switch.** The steps go only to fellows that run 0.5.1, and older nodes skip the write's age in its date. The rule holds where the entry node, the orderer and that member run 0.5.1.
 
 **An earlier attempt.** The entry node's own clock says that such a write still has time, so it would never only ask what became of it. The orderer therefore treats the attempt as that question.

@@ -1,5 +1,7 @@
 # A write loses the time for which its node was unchecked
 
+> Superseded by [A stop hid one of two equal pauses](../bugs/a-stop-hid-one-of-two-pauses.md), as to stops.
+
 **Problem.** All other hosts are frozen, and the entry node runs on. As they wake, it is frozen for as long, with a write in hand. Its clock then agrees with theirs, and the write is late by one freeze.
 [The last mend](../bugs/three-suspected-late-writes.md#two-equal-pauses-again) charged a write only after a question had gone unanswered for 2 s. That left freezes under 4 s, and reading it again showed two more holes, of any length:
 

@@ -1,5 +1,7 @@
 # Two equal pauses, measured
 
+> Superseded by [A stop hid one of two equal pauses](../bugs/a-stop-hid-one-of-two-pauses.md).
+
 **Problem.** All other hosts are frozen while the entry node's process is stopped. It is then frozen for as long, with a write in hand, which later undoes a newer one. Every node sees what it would after a plain stop, with a write that came as the process woke.
 The one mend is to refuse both, by taking out `a-stopped-process-has-missed-no-answer`. These are simulated runs of both choices, on 16 seeds each, with a deadline of 10 s and round trips of 160 ms.
 

@@ -6,8 +6,7 @@
 
 | what | where it stands |
 | --- | --- |
-| A write begins late if all of its key's members' clocks run slow | [A rule that needs no right clock](../decisions/a-members-retreats-count.md) is not built: a write in the second half of its time replaces no newer one. One right clock helps only if the entry node, the orderer and that member run 0.5.1. |
-| A write begins late after two equal pauses | [Taking out one clause](../decisions/two-equal-pauses-measured.md#a-second-reading) ended the loss in the simulator, and refuses writes within 0.1 s of waking from a long stop. A narrower rule would mend a part, and is not built. |
+| A write undoes a newer one if all of its key's members' clocks run at under half speed | [Any bound leaves some rate](../decisions/an-old-write-replaces-no-newer-one.md), and a lower one refuses more sound writes. |
 | A write that is made up on a stopped disk | [Refusing it was built, and failed](../decisions/refusing-a-lone-state.md). No rule on today's disks can tell it. Shares of a key, with a refusal of what they can't check, might, and are not built. |
 | A changed program names a roster for any span; a called-off order is replayed | [The list](../decisions/what-one-node-can-change.md) has these, and the other entries that have no guard. Messages to entry nodes, the clock and the overlay are not yet classed. |
 | Seeds 81001067 and 81001668 | [Each failed a request](../bugs/a-range-moved-onto-paused-nodes.md#fresh-seeds-for-this-fix-and-that-of-slow-clocks), with no wrong answer. Neither is traced. |

@@ -10,6 +10,8 @@ const HTTP_DEADLINE: Micros = 11 * SECOND;
 const REDIS_DEADLINE: Micros = 5 * SECOND;
 /// For this long after a fault, a write may meet a silent orderer and end with an unknown outcome.
 const TAKEOVER: Micros = 5 * SECOND;
+/// A node that has woken can't tell a new write from a late one until another host has agreed with its clock.
+const WAKING: Micros = SECOND;
 
 /// [`Record::generator`] of requests sent to one node whether or not it is ready. They may be refused.
 pub const FORCED: u16 = 100;
@@ -42,6 +44,8 @@ pub struct Timeline {
     pub is_strict: bool,
     /// Entry nodes, by HTTP port, that were paused or not running, and so owed no answer.
     pub silences: Vec<(u16, Range<Micros>)>,
+    /// When entry nodes were resumed after a pause.
+    pub wakings: Vec<(u16, Micros)>,
 }
 
 impl Timeline {
@@ -64,7 +68,12 @@ impl Timeline {
         {
             return Some("promise 4, an answer by the deadline");
         }
-        (record.generator != FORCED && !self.may_fail(record)).then_some("promise 9, no failed request")
+        let is_waking =
+            |&(port, at): &(u16, _)| port == record.entry && (at..at + WAKING).contains(&record.sent);
+        let is_undatable =
+            !record.is_get() && failure == Some(Failure::Refused) && self.wakings.iter().any(is_waking);
+        (record.generator != FORCED && !is_undatable && !self.may_fail(record))
+            .then_some("promise 9, no failed request")
     }
 
     /// A request is held to the weakest service in force while it was in flight.
@@ -107,6 +116,7 @@ mod tests {
             ],
             faults: vec![100 * SECOND],
             silences: vec![(7, 50 * SECOND..60 * SECOND)],
+            wakings: vec![(7, 70 * SECOND), (8, 80 * SECOND)],
         };
         let [refused, unknown] = [Failure::Refused, Failure::Unknown].map(Outcome::Failed);
         let cases = [
@@ -119,6 +129,11 @@ mod tests {
             (61, 1, 0, Action::Get, refused, Some("promise 9")),
             (61, 12, 0, Action::Delete, refused, Some("promise 4")),
             (62, 1, 0, Action::Delete, refused, Some("promise 9")),
+            (70, 1, 0, Action::Delete, refused, None),
+            (70, 1, 0, Action::Delete, unknown, Some("promise 9")),
+            (70, 1, 0, Action::Get, refused, Some("promise 9")),
+            (71, 1, 0, Action::Delete, refused, Some("promise 9")),
+            (80, 1, 0, Action::Delete, refused, Some("promise 9")),
             (99, 2, 0, Action::Delete, unknown, None),
             (101, 1, 0, Action::Delete, refused, Some("promise 9")),
             (101, 1, 0, Action::Get, unknown, Some("promise 9")),

@@ -5,6 +5,11 @@ use std::time::Duration;
 use ringkeep_core::Failure;
 use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Ring, SECOND, Settings, Stream, Violation, is};
 
+/// Deadlines alone must keep late writes out.
+fn settings() -> Settings {
+    Settings { refuses_overtaken_writes: false, ..Settings::default() }
+}
+
 /// Lets a put through machine 0 run out of time between `hold` and `release`. Machine 1 owns its key.
 fn abandon_a_put(mut ring: Ring, hold: impl Fn(&mut Ring), release: impl Fn(&mut Ring)) -> Checked {
     let key = ring.keys_of(1).next().unwrap();
@@ -37,7 +42,7 @@ fn deliver_snared(ring: &mut Ring) {
 
 #[test]
 fn a_write_that_was_held_up_on_the_way_is_not_begun() -> Checked {
-    let ring = Ring::formed(1, Settings::default(), 0..4)?;
+    let ring = Ring::formed(1, settings(), 0..4)?;
     abandon_a_put(ring, |ring| ring.world.snare([1], is!(Orderer(Submit(_)))), deliver_snared)
 }
 
@@ -46,7 +51,7 @@ fn a_write_that_was_held_up_on_the_way_is_not_begun() -> Checked {
 fn a_node_on_a_throttled_line_sends_no_copy_of_a_write_after_its_deadline() -> Checked {
     (0..10).try_for_each(|seed| {
         let (deadline, latency) = (Duration::from_secs(2), Latency::Flat(40 * MS));
-        let settings = Settings { deadline, latency, uplink_mbit_s: Some(10.0), ..Settings::default() };
+        let settings = Settings { deadline, latency, uplink_mbit_s: Some(10.0), ..settings() };
         let mut ring = Ring::formed(seed, settings, 0..5)?;
         let puts = Stream::of_puts(&[0], &Vec::from_iter(ring.keys_of(1).take(50)), 20 * MS);
         ring.pad_values_to(500);
@@ -63,7 +68,7 @@ fn a_node_on_a_throttled_line_sends_no_copy_of_a_write_after_its_deadline() -> C
 #[test]
 fn a_woken_orderer_begins_no_abandoned_write_however_wrong_its_wall_clock() -> Checked {
     for seed in 0..8 {
-        let settings = Settings { wall_clock_error: 600 * SECOND, ..Settings::default() };
+        let settings = Settings { wall_clock_error: 600 * SECOND, ..settings() };
         let ring = ring_with_no_takeover(seed, settings, 4)?;
         abandon_a_put(ring, |ring| ring.world.pause(1), |ring| ring.world.resume(1))?;
     }
@@ -74,7 +79,7 @@ fn a_woken_orderer_begins_no_abandoned_write_however_wrong_its_wall_clock() -> C
 fn a_write_that_waited_for_its_orderers_disk_is_not_begun_however_wrong_its_wall_clock() -> Checked {
     let mut abandoned = 0;
     for seed in 0..48 {
-        let settings = Settings { cold_reads: true, wall_clock_error: 600 * SECOND, ..Settings::default() };
+        let settings = Settings { cold_reads: true, wall_clock_error: 600 * SECOND, ..settings() };
         let mut ring = ring_with_no_takeover(seed, settings, 4)?;
         if seed >= 32 {
             // Behind by about as long as the stall, so that it hides it.
@@ -95,7 +100,7 @@ fn a_write_that_waited_for_its_orderers_disk_is_not_begun_however_wrong_its_wall
 
 /// Machine 1's wall clock is ten minutes behind the others'.
 fn ring_with_a_slow_orderer() -> Checked<Ring> {
-    let mut ring = ring_with_no_takeover(1, Settings::default(), 4)?;
+    let mut ring = ring_with_no_takeover(1, settings(), 4)?;
     [0, 2, 3].into_iter().for_each(|m| ring.world.set_wall_clock(m, 600 * SECOND));
     Ok(ring)
 }
@@ -113,7 +118,7 @@ fn a_write_that_was_held_up_on_the_way_is_not_begun_by_an_orderer_whose_wall_clo
 /// The orderer's wall clock is behind by just as long as the write is held up, so the write looks new by that clock.
 #[test]
 fn a_write_is_not_begun_after_a_delay_on_the_way_that_its_orderers_wall_clock_hides() -> Checked {
-    let ring = ring_with_no_takeover(1, Settings::default(), 4)?;
+    let ring = ring_with_no_takeover(1, settings(), 4)?;
     let hold = |ring: &mut Ring| {
         ring.world.set_wall_clock(0, 15 * SECOND);
         ring.world.snare([1], is!(Orderer(Submit(_))));
@@ -125,7 +130,7 @@ fn a_write_is_not_begun_after_a_delay_on_the_way_that_its_orderers_wall_clock_hi
 #[test]
 fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {
     // The orderer keeps a quorum without the relay.
-    let mut ring = Ring::formed(1, Settings::default(), 0..4)?;
+    let mut ring = Ring::formed(1, settings(), 0..4)?;
     ring.world.cuts = vec![Cut::Pair(0, 1), Cut::Pair(0, 3)];
     ring.run_for(10 * SECOND)?;
     ring.world.screen(0..4, is!(Election(it) if !matches!(it, Beat { .. })));
@@ -139,7 +144,7 @@ fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {
 /// By a wall clock that is behind by about as long as the write waits, nothing seems amiss.
 #[test]
 fn a_write_is_not_begun_after_a_pause_that_its_orderers_wall_clock_hides() -> Checked {
-    let ring = ring_with_no_takeover(1, Settings::default(), 4)?;
+    let ring = ring_with_no_takeover(1, settings(), 4)?;
     let pause = |ring: &mut Ring| {
         ring.world.set_wall_clock(0, 15 * SECOND);
         ring.world.pause(1);
@@ -151,7 +156,7 @@ fn a_write_is_not_begun_after_a_pause_that_its_orderers_wall_clock_hides() -> Ch
 #[test]
 fn a_write_that_waited_at_a_frozen_gateway_is_refused() -> Checked {
     for seed in 0..8 {
-        let mut ring = Ring::formed(seed, Settings::default(), 0..3)?;
+        let mut ring = Ring::formed(seed, settings(), 0..3)?;
         let key = ring.keys_of(1).next().unwrap();
         let gateway = ring.world.add(ring.world.machines[seed as usize % 3].id().next(), 3);
         ring.world.machines[gateway].gateway = true;

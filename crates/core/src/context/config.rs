@@ -60,6 +60,8 @@ pub struct Config {
     /// How long the driver needs to hand over the writes that wait in its sockets. Those that waited before the ring's
     /// clock was set may be of any age, so all are refused until so long after.
     pub drain_time: Duration,
+    /// Only tests turn it off, where it would hide a fault of the ring's clock.
+    pub refuses_overtaken_writes: bool,
     /// The most client requests that a member has in hand.
     pub requests_max: usize,
     pub tuning: Tuning,
@@ -114,6 +116,7 @@ impl Config {
             shared_ring: None,
             deadline: Duration::from_secs(10),
             drain_time: Duration::ZERO,
+            refuses_overtaken_writes: true,
             requests_max: 16_384,
             tuning: Tuning::default(),
             trails: TrailTuning::default(),

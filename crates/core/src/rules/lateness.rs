@@ -19,6 +19,10 @@ pub const LEAD_UNHEEDED_MICROS: i64 = 500_000;
 pub const CALM_SPELL_MAX: Duration = Duration::from_secs(3);
 /// A write is not judged by one member's clock until it is so old, or one that runs wild could refuse them all.
 pub const AGE_UNHURRIED: Duration = Duration::from_secs(1);
+/// Half of the Redis port's deadline. Writes that are sent closer together may land in either order.
+pub const OVERTAKING_MIN: Duration = Duration::from_secs(2);
+/// A longer lead over a break would leave the Redis port's writes no time.
+const LEAD_CHARGED_MAX: Duration = Duration::from_millis(2500);
 /// They travel with every answer about the time.
 const BREAKS_MAX: usize = 8;
 
@@ -51,10 +55,21 @@ impl Date {
         RingTime(self.begin_by.0.wrapping_sub(u64::from(self.left_ms) * 1000))
     }
 
+    /// When its write reached the entry node's machine.
+    pub fn arrived_at(&self) -> RingTime {
+        RingTime(self.made_at().0.wrapping_sub(u64::from(self.age_ms.map_or(0, u32::from)) * 1000))
+    }
+
+    /// Whether a write that arrived then may have been sent after this one's deadline, if every clock runs at half speed.
+    pub fn is_overtaken_by(&self, arrived: RingTime) -> bool {
+        let half_of_its_time = self.begin_by.lead_over(self.arrived_at()) / 2;
+        arrived.lead_over(self.arrived_at()) >= half_of_its_time.max(OVERTAKING_MIN.as_micros() as i64)
+            && kept("an-old-write-replaces-no-newer-one")
+    }
+
     /// Whether it has passed for a member that has made these `retreats`. That member's clock may be the only right one.
     pub fn is_past_without(&self, retreats: &[Retreat], now: RingTime) -> bool {
-        let arrived =
-            RingTime(self.made_at().0.wrapping_sub(u64::from(self.age_ms.map_or(0, u32::from)) * 1000));
+        let arrived = self.arrived_at();
         let since = retreats.iter().filter(|it| it.to.lead_over(arrived) > 0);
         let steps = since.map(|it| i64::from(it.by_ms) * 1000);
         // It may have gained as much again since its last.
@@ -94,6 +109,11 @@ impl Timeline {
     pub fn ranks(&self) -> impl Iterator<Item = Rank> {
         let floor = Some(self.floor).filter(|it| *it != Rank::default());
         floor.into_iter().chain(self.breaks.iter().map(|it| it.rank))
+    }
+
+    pub fn ranks_over(&self, span: Span) -> impl Iterator<Item = Rank> {
+        let breaks = self.breaks.iter().filter(move |it| it.span.overlap(span).is_some());
+        breaks.map(|it| it.rank).chain([self.floor])
     }
 
     pub fn outset(&self, was_known: impl Fn(&Rank) -> bool) -> Outset {
@@ -184,6 +204,13 @@ pub fn may_lead_a_break(does_teller: bool, lead: i64) -> bool {
         || lead > LEAD_UNHEEDED_MICROS && kept("a-lagging-break-is-not-named")
 }
 
+/// How far ahead it may be then, if that is little. News that has waited in a queue looks just like a clock that lags,
+/// so a write may name such a break, and lose that much of its time.
+pub fn lead_over_break(tellers: Option<Duration>, lead: i64) -> Option<Duration> {
+    let own = Duration::from_micros(if lead > LEAD_UNHEEDED_MICROS { lead as u64 } else { 0 });
+    Some(tellers? + own).filter(|it| *it <= LEAD_CHARGED_MAX && kept("a-short-lead-over-a-break-is-charged"))
+}
+
 /// The same for the breaks that a node has lately heard of, as its clock steps forward.
 pub fn may_pass_a_break(step: i64) -> bool {
     step > LEAD_UNHEEDED_MICROS && kept("a-step-forward-may-pass-a-break")
@@ -198,15 +225,9 @@ pub fn lead_over(members: impl Iterator<Item = Duration>) -> Duration {
     lead.copied().unwrap_or_default()
 }
 
-/// Takes a spell in which no other host has agreed with a node's clock, and for how much of it the process was stopped.
-/// A stop counts only beside questions that went unanswered. Otherwise every node would refuse writes as it wakes.
-pub fn time_unchecked(spell: Duration, stopped: Duration) -> Duration {
-    let awake = spell.saturating_sub(stopped);
-    if awake <= CALM_SPELL_MAX && kept("a-stopped-process-has-missed-no-answer") { awake } else { spell }
-}
-
 /// Takes how long no other host had agreed with an entry node's clock at a write's outset. All of them may have been
-/// paused for so long, which would hide as much of the node's own pause, and leave no sign.
+/// paused for so long, which would hide as much of the node's own pause, and leave no sign. That holds though its process
+/// was stopped, and asked nobody.
 ///
 /// A calm ring looks the same. So a write that is given less time than a calm spell is spared the difference.
 pub fn lead_over_paused(unchecked: Duration, time_from_arrival: Duration) -> Duration {

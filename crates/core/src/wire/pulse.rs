@@ -1,5 +1,7 @@
 //! What nodes that share a roster tell each other of their progress, so that one which is put back finds out.
 
+use std::num::NonZeroU32;
+
 use minicbor::{Decode, Encode};
 
 use crate::types::{Id, Progress, ProgressSum};
@@ -34,6 +36,8 @@ pub struct Pulse {
     /// A run of the receiver, and the last of its [vote numbers](super::Postmark::vote_number) that the sender has heard.
     /// Only an answer has it.
     #[n(11)] pub your_last_vote: Option<(u32, u64)>,
+    /// How often the sender's machine has been suspended in this run. From 0.5.1 on.
+    #[n(20)] pub suspends: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]

@@ -27,6 +27,8 @@ pub struct Timeline {
     #[n(2)] pub floor: Rank,
     /// Only as it is told, and from the switch on: the ranks of breaks whose time the teller may be ahead of.
     #[n(3)] pub led: Option<Vec<Rank>>,
+    /// From 0.5.1 on: by how much at most, if it knows that of them all.
+    #[n(4)] pub led_by_ms: Option<u16>,
 }
 
 /// Names a break. It is past its maker's wall clock, and past every rank that its maker's disk has known.
@@ -65,10 +67,8 @@ pub enum TimeCheck {
         #[n(3)] seated: Option<Vec<Boot>>,
         /// From 0.5.1 on. No member's poll reaches a gateway, so it must be told of breaks.
         #[n(4)] is_gateway: Option<bool>,
-        /// From 0.5.1 on, for fellows, the oldest first. It wants no answer then.
-        #[n(5)] retreats: Option<Vec<Retreat>>,
         /// From 0.5.1 on, if the answer may have to vouch, and one of the sender's ranges has lately moved.
-        #[n(6)] has_moved: Option<bool>,
+        #[n(5)] has_moved: Option<bool>,
     },
     /// A clock that no peer has yet `set` goes by its machine's wall clock.
     #[n(1)] Tell {
@@ -83,33 +83,15 @@ pub enum TimeCheck {
         /// True if its disk has not been through every run that was `seated`, or its clock has just stepped back.
         #[n(6)] has_lost_seat: Option<bool>,
     },
+    /// For fellows that run 0.5.1 or later. The oldest first.
+    #[n(2)] Retreats(#[n(0)] Vec<Retreat>),
 }
 
 impl TimeCheck {
     /// It is part of no poll.
     pub fn bare_question(is_gateway: bool, timeline: Option<Timeline>) -> TimeCheck {
-        TimeCheck::outside_polls(is_gateway, timeline, None)
-    }
-
-    pub fn word_of(retreats: Vec<Retreat>) -> TimeCheck {
-        TimeCheck::outside_polls(false, None, Some(retreats))
-    }
-
-    fn outside_polls(
-        is_gateway: bool,
-        timeline: Option<Timeline>,
-        retreats: Option<Vec<Retreat>>,
-    ) -> TimeCheck {
         let is_gateway = Some(is_gateway);
-        TimeCheck::Ask {
-            nonce: 0,
-            standing: None,
-            timeline,
-            seated: None,
-            is_gateway,
-            retreats,
-            has_moved: None,
-        }
+        TimeCheck::Ask { nonce: 0, standing: None, timeline, seated: None, is_gateway, has_moved: None }
     }
 }
 
@@ -147,4 +129,12 @@ pub struct Date {
     #[n(5)] pub epoch: Option<u64>,
     /// How long the write had been on the sender's machine, if that is over a tenth of a second. From 0.5.1 on.
     #[n(6)] pub age_ms: Option<NonZeroU32>,
+}
+
+#[cfg(test)]
+impl Date {
+    /// For a write that has just arrived at a node which says nothing else.
+    pub(crate) fn plain(begin_by: RingTime, left_ms: u32) -> Date {
+        Date { begin_by, left_ms, outset: None, way_ms_max: None, error_ms: None, epoch: None, age_ms: None }
+    }
 }

@@ -121,6 +121,7 @@ impl Trial {
     pub fn resume(&mut self, node: usize) {
         self.fault(format!("resume {node}"));
         self.ring.resume(node);
+        self.timeline.wakings.push((self.port(node), clock::now()));
         self.end_silence(node);
     }
 

@@ -7,7 +7,7 @@ mod sentinel;
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -23,19 +23,24 @@ pub enum Loss {
     Found,
     /// The wall clock alone leapt ahead, by this much. It was set, perhaps because the machine had lost time.
     Suspected(Duration),
+    /// The machine slept, and its kernel may have timed that a second short.
+    Suspend,
 }
 
 #[derive(Clone, Copy)]
 struct Reading {
     at: Moment,
     wall: Duration,
+    /// It stands still in a suspend.
+    awake: Instant,
 }
 
 impl Reading {
     /// The clocks must be of one moment, so they are read again if the thread lost its CPU between them.
     fn now() -> Reading {
         loop {
-            let reading = Reading { at: Moment::now(), wall: UNIX_EPOCH.elapsed().unwrap_or_default() };
+            let (at, wall) = (Moment::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
+            let reading = Reading { at, wall, awake: Instant::now() };
             if reading.at.elapsed() < READING_MAX {
                 return reading;
             }
@@ -46,6 +51,10 @@ impl Reading {
     fn judge_leap(self, last: Reading) -> Option<Loss> {
         let leap = self.wall.saturating_sub(last.wall + (self.at - last.at));
         (leap > LOSS_MIN).then_some(Loss::Suspected(leap))
+    }
+
+    fn judge_sleep(self, last: Reading) -> Option<Loss> {
+        (self.at - last.at > self.awake - last.awake + 2 * READING_MAX).then_some(Loss::Suspend)
     }
 }
 
@@ -79,7 +88,7 @@ impl Detector {
         if is_put_back || self.last.at - last.at > LOSS_MIN && sentinel::saw_freeze_since(last.at) {
             return Some(Loss::Found);
         }
-        self.last.judge_leap(last)
+        self.last.judge_leap(last).or(self.last.judge_sleep(last))
     }
 }
 
@@ -102,10 +111,21 @@ mod tests {
     }
 
     #[test]
+    fn only_time_that_the_monotonic_clock_has_missed_is_a_suspend() {
+        let last = Reading::now();
+        let after = |awake| {
+            let (at, awake) = (last.at + Duration::from_secs(6), last.awake + Duration::from_secs(awake));
+            Reading { at, awake, ..last }.judge_sleep(last)
+        };
+        assert_eq!([after(6), after(5)], [None, Some(Loss::Suspend)]);
+    }
+
+    #[test]
     fn only_a_wall_clock_that_outruns_the_steady_one_has_leapt() {
         let at = |steady, wall| Reading {
             at: Moment::default() + Duration::from_secs(steady),
             wall: Duration::from_secs(wall),
+            awake: Instant::now(),
         };
         let after = |steady, wall| at(steady, wall).judge_leap(at(100, 1000));
         assert_eq!([after(101, 1001), after(700, 1600), after(101, 5)], [None; 3]);

@@ -6,11 +6,12 @@
 //! A write is known by its writer, if it has one of its own. Of the others, only puts that travel whole are judged.
 
 use bytes::Bytes;
-use ringkeep_core::wire::{Command, Submit, TimeCheck, TimelineName, ToMember, ToOrderer, ToParcels};
-use ringkeep_core::{Ballot, Boot, Message, Request, Row, Table, Version, Write};
+use ringkeep_core::wire::{Command, Submit, ToMember, ToOrderer, ToParcels};
+use ringkeep_core::{Ballot, Boot, Message, Request, Row, Table, Time, Version, Write};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{World, trace};
+use crate::machine::Clock;
 use crate::{Micros, SECOND};
 
 /// The ports begin no write in its last second, which covers what ring clocks differ by. The simulator has no ports.
@@ -34,9 +35,8 @@ pub(super) struct Lateness {
     thawed_at: FxHashMap<usize, Micros>,
     /// Some clock has gone back, or has been further off its rate than a time daemon takes it.
     pub has_wild_clock: bool,
-    last_timeline: Option<TimelineName>,
-    /// Until shortly after two timelines were last told, or a node was put back.
-    pub times_differ_until: Micros,
+    /// Until shortly after a node was put back. A new run may take its time from that one, and so lose time too.
+    pub reverted_until: Micros,
 }
 
 fn name_of(write: &Write) -> Option<&[u8]> {
@@ -52,9 +52,14 @@ impl World {
         self.lateness.thawed_at.insert(m, Micros::MAX);
     }
 
-    /// A sound node may then get a postmark from its future, and know too few of its fellows' clocks to be cleared.
-    pub(super) fn note_times_differ(&mut self) {
-        self.lateness.times_differ_until = self.now + 10 * SECOND;
+    /// Ends a pause as a suspend ends, which the kernel has timed too long by so much, or too short.
+    pub fn wake_from_suspend(&mut self, m: usize, error: i64) {
+        let machine = &mut self.machines[m];
+        let reading = Time(machine.clock.read(self.now).0.wrapping_add_signed(error));
+        machine.clock = Clock::starting_at(self.now, reading);
+        machine.clock.has_been_wrong = true;
+        machine.process.iter_mut().for_each(|process| process.node.note_suspend());
+        self.resume(m);
     }
 
     pub(super) fn thaw(&mut self, m: usize) {
@@ -93,12 +98,6 @@ impl World {
 
     pub(super) fn note_received(&mut self, m: usize, from: Boot, message: &Message) {
         match message {
-            Message::Time(TimeCheck::Tell { timeline: Some(timeline), .. }) => {
-                let last = self.lateness.last_timeline.replace(timeline.name);
-                if last.is_some_and(|it| it != timeline.name) {
-                    self.note_times_differ();
-                }
-            }
             _ if self.lateness.sent_at.is_empty() => {}
             Message::Relayed { from, message } => {
                 ringkeep_core::codec::decode(message).inspect(|it| self.note_received(m, from.boot, it));

@@ -64,6 +64,8 @@ pub struct Settings {
     pub deadline: Duration,
     /// How long the ports would take to read what has waited. A node trusts news of the time only that much later.
     pub drain_time: Duration,
+    /// Without it, a late write that the ring's clock lets through undoes a newer one, and so shows.
+    pub refuses_overtaken_writes: bool,
     pub latency: Latency,
     /// Where addresses are drawn, and how far apart they are under [`Latency::Wan`].
     pub wan: Arc<Wan>,
@@ -120,6 +122,7 @@ impl Default for Settings {
             tuning: Tuning { bucket_records_max: 4, ..Tuning::default() },
             deadline: Duration::from_secs(10),
             drain_time: Duration::ZERO,
+            refuses_overtaken_writes: true,
             latency: Latency::Flat(20 * MS),
             wan: WAN.clone(),
             sync: MS,
@@ -325,6 +328,7 @@ impl World {
             table_capacity: settings.table_capacity,
             deadline: settings.deadline,
             drain_time: settings.drain_time,
+            refuses_overtaken_writes: settings.refuses_overtaken_writes,
             tuning: Tuning { lanes, ..settings.tuning.clone() },
             trails: settings.trails.clone(),
             requires_0_5: switch.is_some(),

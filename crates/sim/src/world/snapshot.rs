@@ -59,7 +59,7 @@ impl World {
     ) {
         self.replace_disk(m, old.disk.copy());
         self.lateness.has_wild_clock = true;
-        self.note_times_differ();
+        self.lateness.reverted_until = self.now + 10 * crate::SECOND;
         self.thaw(m);
         trace!(self, "{:?} REVERTED to {:.6}, clocks {clocks:?}", old.id(), crate::seconds(taken_at));
         let mut process = old.process.expect("a snapshot is of a running node");

@@ -10,7 +10,9 @@ const LEAVER: usize = 13;
 
 /// A key's orderer begins to leave, while a report that names it waits for a paused node.
 fn leave_behind_a_late_report(seed: u64) -> Checked<(Ring, String)> {
-    let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
+    // A write that comes as the node wakes loses the length of its pause.
+    let deadline = std::time::Duration::from_secs(42);
+    let settings = Settings { latency: Latency::Flat(80 * MS), deadline, ..Settings::default() };
     let mut ring = Ring::formed(seed, settings, 0..20)?;
     let key = ring.keys_of(LEAVER).next().unwrap();
     ring.world.snare([SLEEPER], is!(Entry(Report(_))));

@@ -11,7 +11,16 @@ fn hold_a_put(
     deadline: u64,
     stage: impl Fn(&mut Ring, &[usize], [usize; 2]) -> Checked,
 ) -> Checked {
-    let settings = Settings { deadline: std::time::Duration::from_micros(deadline), ..settings() };
+    hold_a_put_with(settings(), seed, deadline, stage)
+}
+
+fn hold_a_put_with(
+    settings: Settings,
+    seed: u64,
+    deadline: u64,
+    stage: impl Fn(&mut Ring, &[usize], [usize; 2]) -> Checked,
+) -> Checked {
+    let settings = Settings { deadline: std::time::Duration::from_micros(deadline), ..settings };
     let (mut ring, key) = ring_with(seed, 0..6, Settings { latency: Latency::Flat(MS), ..settings })?;
     let gateway = add_gateway(&mut ring);
     ring.run_for(10 * SECOND)?;
@@ -89,15 +98,62 @@ fn slow_clocks_on_all_hosts_but_one_begin_no_write_late() -> Checked {
     Ok(())
 }
 
-/// Every node sees what it would if the newer put had come well within the deadline.
+fn with_every_rule() -> Settings {
+    Settings { refuses_overtaken_writes: true, latency: Latency::Flat(MS), ..settings() }
+}
+
+fn slow_every_clock(seed: u64, deadline: u64, percent: u64) -> Checked {
+    hold_a_put_with(with_every_rule(), seed, deadline, |ring, slow, rest| {
+        slow.iter().chain(&rest).for_each(|&m| ring.world.set_clock_rate(m, percent));
+        Ok(())
+    })
+}
+
+/// Every node sees what it would if the newer put had come within the deadline.
+#[test]
+fn slow_clocks_on_every_host_let_no_write_undo_a_newer_one() -> Checked {
+    for (deadline, percent) in [10, 4].into_iter().flat_map(|it| [85, 75, 60, 50].map(|rate| (it, rate))) {
+        (0..6).try_for_each(|seed| slow_every_clock(seed, deadline * SECOND, percent))?;
+    }
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "a late write undid a newer one")]
-fn known_issue_slow_clocks_on_every_host_begin_a_write_late() {
-    let slow_down = |ring: &mut Ring, slow: &[usize], rest: [usize; 2]| {
-        slow.iter().chain(&rest).for_each(|&m| ring.world.set_clock_rate(m, 75));
-        Ok(())
-    };
-    hold_a_put(0, 10 * SECOND, slow_down).unwrap()
+fn known_issue_clocks_at_under_half_speed_on_every_host_let_a_write_undo_a_newer_one() {
+    slow_every_clock(0, 10 * SECOND, 30).unwrap()
+}
+
+/// Five puts of one key are held up for 5.5 s, and another node's write passes them.
+fn overtake_held_puts(seed: u64, after: u64, is_put: bool) -> Checked<Vec<Option<Failure>>> {
+    let (mut ring, key) = ring_with(seed, 0..6, with_every_rule())?;
+    for entry in [ENTRY, 1] {
+        assert!(ring.delete(entry, &key)?.is_ok());
+    }
+    ring.world.cuts.extend((1..6).map(|m| Cut::OneWay(ENTRY, m)));
+    let puts = [(); 5].map(|()| ring.begin_write(ENTRY, &key, true));
+    puts.iter().for_each(|put| ring.watch(*put));
+    ring.run_for(MS)?;
+    ring.world.pause(ENTRY);
+    ring.world.cuts.clear();
+    ring.run_for(after)?;
+    ring.begin_write(1, &key, is_put);
+    ring.run_for(5500 * MS - after)?;
+    ring.world.resume(ENTRY);
+    Ok(ring.wait_for(&puts)?.into_iter().map(Result::err).collect())
+}
+
+/// A delete of an absent key changes nothing, and must not be undone either.
+#[test]
+fn held_puts_are_refused_only_for_a_write_from_the_second_half_of_their_time() -> Checked {
+    for seed in 0..4 {
+        let is_put = seed % 2 == 0;
+        assert_eq!(overtake_held_puts(seed, 3 * SECOND, true)?, [None; 5], "seed {seed}");
+        let refused = overtake_held_puts(seed, 5200 * MS, is_put)?;
+        let is_unapplied = |it| matches!(it, &Some(Failure::Overdue | Failure::Unavailable));
+        assert!(refused.iter().all(is_unapplied), "seed {seed}: {refused:?}");
+    }
+    Ok(())
 }
 
 /// A change of orderer takes about as long.

@@ -6,6 +6,7 @@ mod healing;
 mod newcomers;
 mod pauses;
 mod restarts;
+mod sound_nodes;
 mod wrong_rates;
 
 use ringkeep_core::wire::{self, Reply, ToOrderer};
@@ -20,6 +21,7 @@ fn settings() -> Settings {
         table_capacity: 100,
         latency: Latency::Flat(80 * MS),
         wall_clock_error: 600 * SECOND,
+        refuses_overtaken_writes: false,
         ..Settings::default()
     };
     (settings.tuning.lanes, settings.tuning.lanes_open_at) = (0, 0);

@@ -283,15 +283,14 @@ fn two_equal_pauses_too_short_for_a_question_to_be_missed_begin_no_write_late() 
 
 /// Every node sees what it would if the write had been sent as the process woke, and nothing had been frozen.
 #[test]
-#[should_panic(expected = "a late write undid a newer one")]
-fn known_issue_two_equal_pauses_pass_unseen_by_a_process_that_was_stopped_in_the_first() {
+fn two_equal_pauses_begin_no_write_late_though_its_process_was_stopped_in_the_first() -> Checked {
     let first_pause = |ring: &mut Ring, own: &[usize]| {
         own.iter().for_each(|&m| ring.world.pause(m));
         ring.run_for(12 * SECOND)?;
         own.iter().for_each(|&m| ring.world.resume(m));
         Ok(())
     };
-    pause_hosts_in_turn(settings(), 0, first_pause, 12 * SECOND).unwrap()
+    pause_hosts_in_turn(settings(), 0, first_pause, 12 * SECOND)
 }
 
 #[test]

@@ -28,7 +28,11 @@ fn a_wild_time_in_a_promise_holds_writes_up_only_until_a_poll() -> Checked {
 /// One member's clock runs at that rate, and a write to a busy key is tried again after 20 s.
 fn try_again_beside_a_clock_at(percent: u64) -> Checked {
     for (fast, pause) in (0..3).flat_map(|m| [(m, 20 * MS), (m, SECOND)]) {
-        let mut ring = Ring::formed(0, Settings { latency: Latency::Flat(MS), ..Settings::default() }, 0..3)?;
+        let mut ring = Ring::formed(
+            0,
+            Settings { latency: Latency::Flat(MS), refuses_overtaken_writes: false, ..Settings::default() },
+            0..3,
+        )?;
         ring.run_for(100 * SECOND)?;
         let increment = |ring: &mut Ring, name: u64| {
             let write = Write::new(reserved_key(0), Change::Edit(Edit::Increment(1)), Vec::new());

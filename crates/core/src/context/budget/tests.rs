@@ -393,6 +393,7 @@ fn a_pulse_never_waits() {
     let mine = Reading { progress: Progress { life: 1, batches: 1 }, seconds: 0, sum: None };
     let pulse = Pulse {
         millis: None,
+        suspends: None,
         set_clock: None,
         mine,
         yours: None,

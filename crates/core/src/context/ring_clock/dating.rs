@@ -72,7 +72,17 @@ impl RingClock {
     }
 
     pub fn left(&self, due: Due, now: RealTime) -> Duration {
-        if self.is_void(due) { Duration::ZERO } else { due.by - (now + self.missed) }
+        if self.is_void(due) {
+            Duration::ZERO
+        } else {
+            due.by - (now + self.missed + self.lead_over_breaks(due))
+        }
+    }
+
+    /// What a write loses, as this clock may be ahead of the breaks of its keys that it names.
+    fn lead_over_breaks(&self, due: Due) -> Duration {
+        let ranks = due.keys.into_iter().flat_map(|keys| self.timeline.ranks_over(keys));
+        ranks.filter_map(|rank| self.news.get(&rank)?.price(self.began(due))).max().unwrap_or_default()
     }
 
     /// A fence does not say when its reading was given, so that is taken to be no more than `deadline` before it ends.
@@ -104,9 +114,8 @@ impl RingClock {
     }
 
     fn outset(&self, due: Due) -> Outset {
-        let was_known = |rank: &Rank| {
-            self.news.get(rank).is_some_and(|it| !it.may_lead && it.at.lead_over(self.began(due)) <= 0)
-        };
+        let was_known =
+            |rank: &Rank| self.news.get(rank).is_some_and(|it| it.price(self.began(due)).is_some());
         let outset = self.timeline.outset(was_known);
         let is_broken = due.keys.is_some_and(|keys| !self.timeline.covers_all(keys, &outset));
         Outset { is_broken: is_broken.then_some(true), ..outset }
@@ -170,16 +179,7 @@ fn a_newer_writes_date_shows_that_an_older_one_is_late() {
     let (now, mut clock) = (RealTime::default(), RingClock { is_set: true, ..RingClock::default() });
     clock.start_from(crate::types::Mark(0), now);
     let mut left_of = |seconds: u64| {
-        let begin_by = RingTime(seconds * 1_000_000);
-        let date = Date {
-            begin_by,
-            outset: None,
-            way_ms_max: None,
-            left_ms: 5000,
-            error_ms: None,
-            epoch: None,
-            age_ms: None,
-        };
+        let date = Date::plain(RingTime(seconds * 1_000_000), 5000);
         clock.time_until(Id::MIN, &date, now).0.as_secs()
     };
     assert_eq!([left_of(5), left_of(60), left_of(5)], [5, 5, 0]);

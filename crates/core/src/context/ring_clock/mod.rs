@@ -6,6 +6,7 @@
 mod ages;
 mod agreements;
 mod dating;
+mod news;
 mod retreats;
 mod warnings;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 use self::agreements::Agreements;
 pub(crate) use self::dating::Due;
 pub use self::dating::Waited;
+use self::news::{News, Standpoint};
 use self::retreats::Retreats;
 use super::config::Config;
 use super::pace::RealTime;
@@ -45,20 +47,6 @@ pub(crate) struct Doubt {
     pub since: RealTime,
     /// Only questions from then on can settle it.
     pub renewed_at: RealTime,
-}
-
-/// How a node has heard of a break.
-#[derive(Clone, Copy, Debug)]
-struct News {
-    at: RingTime,
-    /// Its clock may be ahead of the one that was broken. Its writes don't name the break while that is so.
-    may_lead: bool,
-}
-
-impl News {
-    fn is_within(&self, time: Duration, now: RingTime) -> bool {
-        now.lead_over(self.at) < time.as_micros() as i64
-    }
 }
 
 /// What a run's clock hands to the next, which takes over its requests.
@@ -173,9 +161,11 @@ impl RingClock {
 
     /// Its timeline, for a peer.
     pub fn told(&self) -> Option<Timeline> {
-        let led = Vec::from_iter(self.news.iter().filter(|(_, it)| it.may_lead).map(|(rank, _)| *rank));
-        let led = Some(led).filter(|it| !it.is_empty() && self.tells_leads);
-        self.timeline().map(|timeline| Timeline { led, ..timeline.clone() })
+        let led = || self.news.iter().filter(|(_, it)| it.may_lead && self.tells_leads);
+        let most = led().try_fold(0, |most, (_, it)| Some(it.bound?.1.as_micros().div_ceil(1000).max(most)));
+        let led = Some(Vec::from_iter(led().map(|(rank, _)| *rank))).filter(|it| !it.is_empty());
+        let led_by_ms = most.filter(|_| led.is_some()).and_then(|it| it.try_into().ok());
+        self.timeline().map(|timeline| Timeline { led, led_by_ms, ..timeline.clone() })
     }
 
     pub fn timeline(&self) -> Option<&Timeline> {
@@ -257,7 +247,7 @@ impl RingClock {
             self.moves.retain(|(moved, _)| span.overlap(*moved) != Some(*moved));
             self.setbacks += 1;
         }
-        self.note_breaks(|it| it == rank, now);
+        self.note_breaks(|it| if it == rank { Standpoint::Level } else { Standpoint::Ahead(None) }, now);
     }
 
     pub fn settle_doubt(&mut self) {
@@ -270,16 +260,17 @@ impl RingClock {
         if self.is_open() { self.latest(now + self.drain_time) } else { self.at(now) }
     }
 
-    /// Takes which breaks this clock is not ahead of. A dispute has the node ask several others, which passes news on.
-    fn note_breaks(&mut self, is_level: impl Fn(Rank) -> bool, now: RealTime) {
+    /// Takes where this clock stands to each break. A dispute has the node ask several others, which passes news on.
+    fn note_breaks(&mut self, standpoint: impl Fn(Rank) -> Standpoint, now: RealTime) {
         if self.timeline.ranks().any(|rank| !self.news.contains_key(&rank)) {
             self.dispute();
         }
         let news_of = |rank| match self.news.get(&rank) {
-            Some(old) if !old.may_lead || !is_level(rank) && old.is_within(self.lead_life, self.at(now)) => {
-                *old
+            Some(old) if !old.is_within(self.lead_life, self.at(now)) => {
+                old.with(Standpoint::Level, self.drained_at(now))
             }
-            old => News { at: self.drained_at(now), may_lead: old.is_none() && !is_level(rank) },
+            Some(old) => old.with(standpoint(rank), self.drained_at(now)),
+            None => News::new(standpoint(rank), self.drained_at(now)),
         };
         self.news = self.timeline.ranks().map(|rank| (rank, news_of(rank))).collect();
         self.top_rank = self.timeline.ranks().fold(self.top_rank, Rank::max);
@@ -288,7 +279,7 @@ impl RingClock {
     /// News by a clock that was far ahead would void all writes until the ring got there.
     fn bring_news_forward(&mut self, now: RealTime) {
         let latest = self.drained_at(now);
-        for time in self.news.values_mut().map(|it| &mut it.at).chain(&mut self.voided_at) {
+        for time in self.news.values_mut().flat_map(News::times_mut).chain(&mut self.voided_at) {
             if time.lead_over(latest) > 0 {
                 *time = latest;
             }
@@ -348,11 +339,16 @@ impl RingClock {
         }
         self.timeline.learn(theirs);
         let lead = their_time.filter(|_| !is_foreign).map_or(i64::MAX, |it| time.lead_over(it));
-        let is_level = |rank| {
-            theirs.ranks().any(|it| it == rank)
-                && !may_lead_a_break(theirs.led.iter().flatten().any(|it| *it == rank), lead)
+        let standpoint = |rank| {
+            let does_teller_lead = theirs.led.iter().flatten().any(|it| *it == rank);
+            let tellers = if does_teller_lead { theirs.led_by_ms } else { Some(0) };
+            match theirs.ranks().any(|it| it == rank) {
+                true if !may_lead_a_break(does_teller_lead, lead) => Standpoint::Level,
+                true => Standpoint::Ahead(lateness::lead_over_break(tellers.map(|it| ms(it.into())), lead)),
+                false => Standpoint::Ahead(None),
+            }
         };
-        self.note_breaks(is_level, now);
+        self.note_breaks(standpoint, now);
     }
 
     pub fn tell(&self, nonce: u32, with_seconded: bool, now: RealTime) -> TimeCheck {
@@ -457,13 +453,13 @@ impl RingClock {
             self.given_up = Some(self.given_up.map_or(before, |it| it.or_later(before)));
         }
         if by > LEAD_UNHEEDED_MICROS {
-            self.agreements.step_forward(RingTime(before.0.wrapping_add_signed(by)), self.lead_life);
+            self.agreements.add(RingTime(before.0.wrapping_add_signed(by)), self.lead_life);
         }
         self.agreements.step_back(by.min(0).unsigned_abs());
         self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
         let (at, life) = (self.at(now), self.lead_life);
         let passed = self.news.values_mut().filter(|it| may_pass_a_break(by) && it.is_within(life, before));
-        passed.for_each(|news| *news = News { at, may_lead: true });
+        passed.for_each(|news| *news = News::new(Standpoint::Ahead(None), at));
         self.bring_news_forward(now);
     }
 
@@ -505,11 +501,6 @@ impl RingClock {
 
     pub fn time_unchecked(&self, now: RealTime) -> Duration {
         self.agreements.unchecked_at(self.at(now))
-    }
-
-    /// The process has not run for so long, and the clock has.
-    pub fn note_stop(&mut self, length: Duration) {
-        self.agreements.note_stop(length);
     }
 
     /// When a long spell with no agreement last ended. It is told once every later outset is plainly past it.

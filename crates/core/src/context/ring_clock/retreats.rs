@@ -74,8 +74,7 @@ fn no_write_begins_after_its_deadline_by_a_right_clock_nor_is_refused_long_befor
         for arrived in (20_000..21_000).step_by(125) {
             let (mut member, mut orderer) = (Retreats::kept_for(life), Retreats::kept_for(life));
             let begin_by = RingTime(ring_time(arrived).0 + 9_000_000);
-            let (outset, way_ms_max, error_ms, epoch, age_ms) = Default::default();
-            let date = Date { begin_by, left_ms: 9000, outset, way_ms_max, error_ms, epoch, age_ms };
+            let date = Date::plain(begin_by, 9000);
             let refused_at = (0..).step_by(25).find(|&real| {
                 let now = ring_time(real);
                 if real % gap == 0 {

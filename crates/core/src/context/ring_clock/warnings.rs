@@ -116,16 +116,7 @@ impl RingClock {
 #[test]
 fn a_write_that_is_late_by_a_postmark_waits_for_a_poll_of_the_fellows() {
     let (now, mut clock) = (RealTime::from_micros(1), RingClock { is_set: true, ..RingClock::default() });
-    let begin_by = RingTime(5_000_000);
-    let date = Date {
-        begin_by,
-        outset: None,
-        way_ms_max: None,
-        left_ms: 5000,
-        error_ms: None,
-        epoch: None,
-        age_ms: None,
-    };
+    let date = Date::plain(RingTime(5_000_000), 5000);
     clock.hear_postmark(Postmark::new(Some(RingTime(60_000_000)), None), || true, now);
     assert!(clock.holds_for_postmark(&date, now));
     clock.note_poll(now, true);

@@ -172,10 +172,7 @@ impl Timekeeper {
         let is_gateway = Some(cx.config.gateway);
         let (nonce, has_moved) =
             (self.nonce, (may_vouch && cx.ring_clock.has_moved(asked_at)).then_some(true));
-        cx.send(
-            &peer.contact,
-            TimeCheck::Ask { nonce, standing, timeline, seated, is_gateway, retreats: None, has_moved },
-        );
+        cx.send(&peer.contact, TimeCheck::Ask { nonce, standing, timeline, seated, is_gateway, has_moved });
         self.witnesses.push(Witness {
             peer,
             asked_at,

@@ -23,7 +23,7 @@ use crate::context::pace::RealTime;
 use crate::replica::disk::Slots;
 use crate::ring::Overlay;
 use crate::rules::lateness::{self, LEAD_UNHEEDED_MICROS};
-use crate::types::{Boot, Contact, Id, Peer, Sender, Span, Time, codec, kept, ms, secs};
+use crate::types::{Boot, Contact, Id, Peer, Release, Sender, Span, Time, codec, kept, ms, secs};
 use crate::wire::{RingTime, Standing, TimeCheck, Timeline, TimelineName};
 
 /// For one that has packets of its own.
@@ -151,10 +151,8 @@ impl Timekeeper {
     ) {
         let now = cx.pace.real_now();
         match message {
-            TimeCheck::Ask { retreats: Some(retreats), .. } => {
-                cx.ring_clock.retreats.hear(from.id(), retreats)
-            }
-            TimeCheck::Ask { nonce, standing, timeline, seated, is_gateway, retreats: None, has_moved } => {
+            TimeCheck::Retreats(retreats) => cx.ring_clock.retreats.hear(from.id(), retreats),
+            TimeCheck::Ask { nonce, standing, timeline, seated, is_gateway, has_moved } => {
                 self.follow(cx, from.id(), standing, timeline.as_ref(), standing.map(|it| it.time));
                 let clock = &cx.ring_clock;
                 if timeline.zip(clock.timeline()).is_some_and(|(theirs, own)| theirs.name < own.name)
@@ -293,7 +291,7 @@ impl Timekeeper {
         if self.witnesses.is_empty() {
             return;
         }
-        let (answers, age) = (self.answers().count(), self.age(now));
+        let (answers, age) = (self.answers().count(), self.age(now).saturating_sub(self.own_delay()));
         let is_awaited = self.is_urgent(cx) || self.is_asking_fellows_to_set(cx);
         let is_overdue = |it: &Witness| is_awaited && age >= cx.links.timeout_for(&it.peer);
         if age < PATIENCE && !self.witnesses.iter().all(|it| it.answer.is_some() || is_overdue(it)) {
@@ -342,6 +340,13 @@ impl Timekeeper {
 
     fn age(&self, now: RealTime) -> Duration {
         self.began.map_or(Duration::MAX, |began| now - began)
+    }
+
+    /// Behind a queue on this node's own line every answer is late, so the rest get their time from the first.
+    fn own_delay(&self) -> Duration {
+        let trip = self.answers().map(|it| it.lead.most - it.lead.least).min();
+        let trip = trip.filter(|it| *it > LEAD_UNHEEDED_MICROS && kept("a-poll-waits-from-its-first-answer"));
+        Duration::from_micros(trip.unwrap_or(0) as u64)
     }
 
     fn is_urgent(&self, cx: &Context) -> bool {
@@ -406,7 +411,10 @@ fn tell_retreats(cx: &mut Context, ring: &Overlay, slots: &Slots) {
     let seats = slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
     let fellows = BTreeMap::from_iter(seats.filter(|it| !cx.is_me(it)).map(|it| (it.id(), it)));
     for fellow in fellows.into_values() {
-        cx.send(&ring.latest(cx, fellow).contact, TimeCheck::word_of(retreats.clone()));
+        let fellow = ring.latest(cx, fellow);
+        if fellow.release() >= Release::SWITCH_0_5_1 {
+            cx.send(&fellow.contact, TimeCheck::Retreats(retreats.clone()));
+        }
     }
 }
 

@@ -142,9 +142,15 @@ impl Timekeeper {
         }
         clock.correct(correction, now);
         if correction < 0 {
-            // It may still be ahead by as much as the answers took.
-            let is_elsewhere =
-                || self.witnesses.iter().any(|it| it.answer.is_some() && !it.peer.shares_host(&cx.me));
+            // It may still be ahead by as much as the answers took. The median may also be a housemate's time.
+            let is_reached = |it: Answer| {
+                it.lead.after(correction).most >= -LEAD_UNHEEDED_MICROS || !kept("a-step-back-may-fall-short")
+            };
+            let is_elsewhere = || {
+                self.witnesses
+                    .iter()
+                    .any(|it| it.answer.is_some_and(is_reached) && !it.peer.shares_host(&cx.me))
+            };
             clock.note_agreement(self.witnesses[0].asked_at, is_elsewhere);
             if clock.is_set() {
                 clock.note_step_back(correction, self.witnesses[0].asked_at, now);

@@ -8,6 +8,7 @@ mod checks;
 mod claim;
 mod client;
 mod expiry;
+mod overtaking;
 mod pages;
 mod polls;
 mod proposals;

@@ -9,6 +9,7 @@ use super::expiry::{
     expired, expired_with, expires_at, is_late_for_a_member, is_stale, is_void, may_be_late, may_hide_a_cut,
     tell_of_breaks,
 };
+use super::overtaking::Overtaking;
 use super::pages::Pages;
 use super::proposals::{OVERHEAD, Proposals, Trouble};
 use super::recalls::Recalls;
@@ -19,7 +20,7 @@ use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::placement;
 use crate::replica::env::Env;
 use crate::types::{Ballot, Id, Mode, Sender, Span, Time, Vote, kept, ms, secs};
-use crate::wire::{Class, Command, Expiry, Outcome, Resend, Route, Submit};
+use crate::wire::{Class, Command, Date, Expiry, Outcome, Resend, Route, Submit};
 
 /// A request that has waited this long is refused, while that can still be said.
 pub(super) const WAIT_MAX: Duration = secs(2);
@@ -42,6 +43,10 @@ impl Job {
     pub fn only_asks(&self) -> bool {
         self.expiry == Some(Expiry::ONLY_ASKING) && self.resend.is_some()
     }
+
+    pub fn date(&self) -> Option<&Date> {
+        if let Some(Expiry::At { date, .. }) = &self.expiry { date.as_ref() } else { None }
+    }
 }
 
 #[derive(Default)]
@@ -52,6 +57,7 @@ pub(super) struct Requests {
     pub pages: Pages,
     pub recalls: Recalls,
     pub replaced: Replaced,
+    pub overtaking: Overtaking,
     held_len: usize,
 }
 

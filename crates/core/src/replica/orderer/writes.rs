@@ -93,6 +93,10 @@ impl Requests {
                 false => self.hold(env, job),
             };
         }
+        let states = [tip.as_ref(), record.as_ref()];
+        if job.date().is_some_and(|date| !self.overtaking.admits(env.cx, claim, date, id, states)) {
+            return self.answer(env, client, expired(env.cx));
+        }
         if !kept("no-answer-from-memory") && !written.applied {
             return self.answer(env, client, Outcome::Written(written));
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::lost_time::LostTime;
+use super::lost_time::{LostTime, witnesses};
 use super::sole::neighbours_to_ask;
 use crate::replica::env::Env;
 use crate::rules::{Holding, Votes};
@@ -42,6 +42,17 @@ pub(super) struct Leap {
     pub vouchers: Vec<bool>,
     /// Whether one of those had no sign of a pause itself.
     pub was_only_set: bool,
+}
+
+impl Leap {
+    /// Takes a pulse whose sender's clock has gained `lead_ms`. Returns whether that shows the time to have been lost.
+    pub fn is_shown_by(&mut self, pulse: &Pulse, is_answer: bool, lead_ms: i64) -> bool {
+        if is_answer && lead_ms.abs() < self.lead_max_ms {
+            self.vouchers.push(pulse.distrusts_clock);
+            self.was_only_set |= !pulse.distrusts_clock && !pulse.has_slept;
+        }
+        lead_ms >= self.lead_max_ms
+    }
 }
 
 pub(super) fn note_once(nodes: &mut Vec<Id>, node: Id) {
@@ -108,6 +119,15 @@ impl Inquiry {
         has_heard_roster
             && self.lost_time.as_ref().is_none_or(|it| it.has_heard_all(env))
             && neighbours_to_ask(env).iter().all(|it| self.answered.contains(&it.id()))
+            && (env.disk.slots.holds_any() || self.unanswered(env).is_empty())
+    }
+
+    /// A node with no fellows puts a leap to those whose clocks it has measured.
+    pub fn unanswered(&self, env: &Env) -> FxHashMap<Id, Contact> {
+        let is_leap = self.leap.is_some() && kept("successors-clear-a-gateways-leap");
+        let mut asked = if is_leap { witnesses(env) } else { addressees(env) };
+        asked.retain(|id, _| !self.answered.contains(id));
+        asked
     }
 
     /// The spans that may have been recovered while a quorum was off or asleep, which only other nodes can tell.

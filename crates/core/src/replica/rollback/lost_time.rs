@@ -12,11 +12,15 @@ use crate::context::pace::RealTime;
 use crate::replica::disk::Disk;
 use crate::replica::env::Env;
 use crate::rules::lost_time::{Word, is_cleared};
-use crate::types::{Boot, Contact, Id, Peer, RosterInfo, Sender, Span, secs};
+use crate::types::{Boot, Contact, Id, Peer, RosterInfo, Sender, Span, kept, secs};
 use crate::wire::Pulse;
 
 /// Half of the loss that a postmark shows, as the round trips hide some.
 const DRIFT_MAX_MS: i64 = 250;
+/// Unless the processor's counter runs through a suspend, Linux times it by a clock that has only whole seconds.
+const SUSPEND_ERROR_MS: i64 = 1000;
+/// One each, if both nodes have slept. More would hide a loss that is long enough for a restore.
+const SUSPENDS_ALLOWED_MAX: u32 = 2;
 /// Sound clocks part by far less than that in this time.
 const OFFSET_LIFE: Duration = secs(300);
 const QUESTION_GAP: Duration = secs(2);
@@ -32,17 +36,18 @@ struct Offset {
     least: i64,
     most: i64,
     at: RealTime,
+    /// Those of both runs so far.
+    suspends: u32,
+    /// There has been another, so it is measured again.
+    is_outdated: bool,
 }
 
 impl Offset {
-    fn of(from: &Sender, answer: &Pulse, asked_at: RealTime, now: RealTime) -> Offset {
-        let reading = 1000 * i64::from(answer.mine.seconds) + i64::from(answer.millis.unwrap_or_default());
-        let [least, most] = [now, asked_at].map(|time| reading - (time.as_micros() / 1000) as i64);
-        Offset { boot: from.boot, least, most, at: now }
-    }
-
-    fn bears_out(self, other: Offset) -> bool {
-        self.least.max(other.least) - self.most.min(other.most) <= DRIFT_MAX_MS
+    fn bears_out(self, later: Offset) -> bool {
+        let suspends = later.suspends.saturating_sub(self.suspends).min(SUSPENDS_ALLOWED_MAX);
+        let allowed =
+            if kept("a-suspend-may-be-mistimed") { SUSPEND_ERROR_MS * i64::from(suspends) } else { 0 };
+        self.least.max(later.least) - self.most.min(later.most) <= DRIFT_MAX_MS + allowed
     }
 }
 
@@ -52,9 +57,39 @@ pub(super) struct Offsets {
     known: FxHashMap<Id, Offset>,
     /// The latest questions' nonce, and when they were sent.
     asked: Option<(u32, RealTime)>,
+    /// How often this machine has been suspended.
+    pub suspends: u32,
 }
 
 impl Offsets {
+    fn measure(&self, from: &Sender, answer: &Pulse, asked_at: RealTime, now: RealTime) -> Offset {
+        let reading = 1000 * i64::from(answer.mine.seconds) + i64::from(answer.millis.unwrap_or_default());
+        let [least, most] = [now, asked_at].map(|time| reading - (time.as_micros() / 1000) as i64);
+        Offset {
+            boot: from.boot,
+            least,
+            most,
+            at: now,
+            suspends: self.suspends_with(answer),
+            is_outdated: false,
+        }
+    }
+
+    fn suspends_with(&self, pulse: &Pulse) -> u32 {
+        self.suspends.saturating_add(pulse.suspends.map_or(0, u32::from))
+    }
+
+    pub fn note_suspend(&mut self) {
+        self.suspends += 1;
+        self.known.values_mut().for_each(|it| it.is_outdated = true);
+    }
+
+    /// How far that run's steady clock has gained on this node's since it was measured, in milliseconds.
+    pub fn lead_ms(&self, from: &Sender, pulse: &Pulse, now: RealTime) -> Option<i64> {
+        let known = self.known.get(&from.id()).filter(|it| it.boot == from.boot)?;
+        Some(self.measure(from, pulse, now, now).least - known.least)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.known.is_empty()
     }
@@ -67,7 +102,8 @@ impl Offsets {
         }
         let mut due = witnesses(env);
         self.known.retain(|id, _| due.contains_key(id));
-        let is_known = |id: &Id| self.known.get(id).is_some_and(|it| now - it.at < OFFSET_LIFE);
+        let is_known =
+            |id: &Id| self.known.get(id).is_some_and(|it| now - it.at < OFFSET_LIFE && !it.is_outdated);
         due.retain(|id, _| !is_known(id) && env.ring.dead_since(*id).is_none());
         self.asked = (!due.is_empty()).then_some((nonce, now));
         due
@@ -75,10 +111,13 @@ impl Offsets {
 
     pub fn note_pulse(&mut self, cx: &Context, from: &Sender, pulse: &Pulse) {
         self.known.retain(|id, known| *id != from.id() || known.boot == from.boot);
+        let suspends = self.suspends_with(pulse);
+        self.known.get_mut(&from.id()).into_iter().for_each(|it| it.is_outdated |= suspends > it.suspends);
         if let Some((_, at)) =
             self.asked.filter(|(nonce, _)| !pulse.is_question && pulse.nonce == Some(*nonce))
         {
-            self.known.insert(from.id(), Offset::of(from, pulse, at, cx.pace.real_now()));
+            let offset = self.measure(from, pulse, at, cx.pace.real_now());
+            self.known.insert(from.id(), offset);
         }
     }
 }
@@ -90,7 +129,7 @@ pub(super) fn seating<'a>(disk: &'a Disk, me: &'a Peer) -> impl Iterator<Item = 
         .map(|it| &*it.roster)
 }
 
-fn witnesses(env: &Env) -> FxHashMap<Id, Contact> {
+pub(super) fn witnesses(env: &Env) -> FxHashMap<Id, Contact> {
     if env.disk.slots.holds_any() {
         return addressees(env);
     }
@@ -117,7 +156,7 @@ impl LostTime {
     }
 
     pub fn note_answer(&mut self, cx: &Context, offsets: &Offsets, from: &Sender, answer: &Pulse) {
-        let offset = Offset::of(from, answer, self.began, cx.pace.real_now());
+        let offset = offsets.measure(from, answer, self.began, cx.pace.real_now());
         let word = match offsets.known.get(&from.id()).filter(|known| known.boot == from.boot) {
             Some(known) if known.bears_out(offset) => Word::Vouches(from.boot),
             Some(_) => Word::Declines,
