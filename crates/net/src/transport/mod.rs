@@ -63,6 +63,7 @@ use crate::keys::{Acquaintance, Identity, Ledger, Membership, Notice, Unauthoriz
 use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick, draw_boot, tick_at};
 
 const LAST_SAVE_WAIT: Duration = Duration::from_secs(1);
+const LAST_HANDLE_WAIT: Duration = Duration::from_secs(2);
 const OUTDATED_REPORT_GAP: Tick = 20 * TICKS_A_SECOND;
 
 pub struct TransportConfig {
@@ -144,7 +145,7 @@ struct Shared {
     emulator: Option<Emulator>,
     started: Instant,
     runtime: Handle,
-    /// False while the router is first being asked for the port.
+    /// False while the router is first being asked for the port. It is dropped after `sockets`.
     is_port_settled: watch::Sender<bool>,
     pieces_due_sooner: Notify,
     versions: watch::Sender<notices::Versions>,
@@ -278,11 +279,14 @@ impl Transport {
         Ok(Transport { _tasks: Arc::new(StopTasks(shared.clone())), shared })
     }
 
-    /// Stops the background tasks. If this is the last handle, the port is free on return.
+    /// Stops the background tasks, and waits for the port to be free. An aborted task may still have a handle.
     pub async fn close(self) {
         self.notices_saved(LAST_SAVE_WAIT).await;
         let tasks = self.shared.tasks.lock().take();
         tasks.unwrap_or_default().shutdown().await;
+        let mut in_use = self.shared.is_port_settled.subscribe();
+        drop(self);
+        let _ = tokio::time::timeout(LAST_HANDLE_WAIT, in_use.wait_for(|_| false)).await;
     }
 
     pub fn boot(&self) -> Boot {

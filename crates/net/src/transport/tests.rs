@@ -297,3 +297,16 @@ async fn a_datagram_by_a_stale_flow_does_not_displace_the_flow_that_was_opened_a
     let controls = [Control::Probe(!nonce), Control::Ping, Control::Probe(nonce), Control::Ping];
     assert_eq!(controls.map(&mut way_after), [new, stale, new, new]);
 }
+
+#[tokio::test]
+async fn a_closing_waits_for_the_last_handle_that_keeps_the_port() {
+    let Scene { node, .. } = Scene::new(Authority::invite);
+    let (addr, handle) = (node.local_addr(), node.clone());
+    let shared = Arc::downgrade(&handle.shared);
+    let mut closing = std::pin::pin!(node.close());
+    let is_early = tokio::time::timeout(Duration::from_millis(200), &mut closing).await.is_ok();
+    assert!(!is_early && UdpSocket::bind(addr).is_err());
+    drop(handle);
+    closing.await;
+    assert_eq!(shared.strong_count(), 0);
+}
