@@ -26,7 +26,7 @@ use trial::{Figures, Site, Trial};
 /// The full suite must move this many ranges.
 const RANGE_MOVES_MIN: u64 = 10_000;
 /// A known issue excuses no more of a scenario's requests.
-const EXCUSED_PERCENT: usize = 2;
+const EXCUSED_PERCENT: usize = 1;
 const REPORT_LINES_SHOWN: usize = 12;
 const RECAP_LINES: usize = 10;
 /// For one scenario, whatever it waits for: a command, a process, a socket or a disk.
@@ -129,10 +129,9 @@ fn recap(endings: &[(&Scenario, Ending)]) -> String {
     text
 }
 
-/// Whether a report tells only of a few requests that failed or were slow. Its indented lines are examples.
+/// Whether a report tells only of a few requests that failed. Its indented lines are examples.
 fn is_excused(figures: Figures, report: &str) -> bool {
-    let kinds = [" ", "promise 9", "promise 4, an answer by the deadline"];
-    report.lines().all(|line| kinds.iter().any(|kind| line.starts_with(kind)))
+    report.lines().all(|line| line.starts_with(' ') || line.starts_with("promise 9"))
         && 100 * figures.broken <= EXCUSED_PERCENT * figures.requests
 }
 
@@ -276,8 +275,9 @@ mod tests {
         let is_excused =
             |broken, report| is_excused(Figures { requests: 1000, broken, ..Figures::default() }, report);
         assert!(
-            is_excused(20, "promise 9, no failed request") && !is_excused(21, "promise 9, no failed request")
+            is_excused(10, "promise 9, no failed request") && !is_excused(11, "promise 9, no failed request")
         );
         assert!(!is_excused(0, "promises 1 to 5, a linearizable history"));
+        assert!(!is_excused(1, "promise 4, an answer by the deadline"));
     }
 }

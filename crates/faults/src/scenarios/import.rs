@@ -21,6 +21,9 @@ const STRETCH_KEYS: usize = 9000;
 const REPEAT_GAP: usize = 50;
 const RIVALS: usize = 16;
 const EDITED: &str = "edited";
+const EXIT_PARTIAL: i32 = 4;
+/// Longer than a request's deadline.
+const OUTAGE_S: u64 = 15;
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// What a rival has left in each key, and whether that write's outcome is unknown.
@@ -54,14 +57,29 @@ fn rival(nth: usize, node: SocketAddr, latest: &AtomicUsize, is_over: &AtomicBoo
     Ok(edits)
 }
 
+/// Whether the faults may take a range's quorum away.
+#[derive(Clone, Copy, PartialEq)]
+enum Harshness {
+    KeepsQuorums,
+    StopsRanges,
+}
+
 /// Node 0 stays up. Node 1 takes half of the import's requests.
-fn upset(trial: &mut Trial, nth: usize) -> Result<()> {
+fn upset(trial: &mut Trial, nth: usize, harshness: Harshness) -> Result<()> {
     let other = trial.all_but(&[0, 1])[0];
     match nth % 4 {
         0 => trial.join().map(drop),
+        // A node that is lost for good would leave some range to `recover`.
+        1 if harshness == Harshness::StopsRanges => trial.join().map(drop),
         1 => {
             trial.kill(&[other]);
             trial.join().map(drop)
+        }
+        2 if harshness == Harshness::StopsRanges => {
+            let down = trial.all_but(&[0, other]);
+            trial.kill(&down);
+            trial.run_for(OUTAGE_S);
+            down.into_iter().try_for_each(|node| trial.start(node))
         }
         2 => {
             // With three copies, a range that lost the dead node could not spare this one too.
@@ -81,8 +99,8 @@ fn upset(trial: &mut Trial, nth: usize) -> Result<()> {
     }
 }
 
-/// Returns the input. Each fault comes once some of a stretch has been stored.
-fn import(trial: &mut Trial, latest: &AtomicUsize) -> Result<String> {
+/// Returns the input, and whether the import called itself whole. Each fault comes once some of a stretch has been stored.
+fn import(trial: &mut Trial, latest: &AtomicUsize, harshness: Harshness) -> Result<(String, bool)> {
     let (mut command, (reader, mut writer)) = (Process::command(), std::io::pipe()?);
     let (log, nodes) =
         (std::fs::File::create(trial.path("import.log"))?, [0, 1].map(|it| trial.ring.url(it)));
@@ -100,16 +118,25 @@ fn import(trial: &mut Trial, latest: &AtomicUsize) -> Result<String> {
             ensure!(exchange(node, "GET", &key, &[])?.0 == 200, "{key} is missing; see import.log");
             Ok(())
         })?;
-        upset(trial, nth)?;
+        upset(trial, nth, harshness)?;
     }
     drop(writer);
     let status = import.wait(PATIENCE).context("the import never ended")?;
-    ensure!(status.success(), "the import ended with {status}; see import.log");
-    Ok(input)
+    let may_be_partial = harshness == Harshness::StopsRanges && status.code() == Some(EXIT_PARTIAL);
+    ensure!(status.success() || may_be_partial, "the import ended with {status}; see import.log");
+    Ok((input, status.success()))
+}
+
+pub fn through_faults(trial: &mut Trial) -> Result<()> {
+    beside_rivals(trial, Harshness::KeepsQuorums)
+}
+
+pub fn through_outages(trial: &mut Trial) -> Result<()> {
+    beside_rivals(trial, Harshness::StopsRanges)
 }
 
 /// The import fills the lines, so other requests may be refused. Every answer must be right and in time.
-pub fn through_faults(trial: &mut Trial) -> Result<()> {
+fn beside_rivals(trial: &mut Trial, harshness: Harshness) -> Result<()> {
     trial.begin(5)?;
     trial.expect(Service::Honest);
     let (node, latest, is_over) =
@@ -117,22 +144,26 @@ pub fn through_faults(trial: &mut Trial) -> Result<()> {
     let (input, edits) = thread::scope(|scope| {
         let rivals =
             Vec::from_iter((0..RIVALS).map(|nth| scope.spawn(move || rival(nth, node, latest, is_over))));
-        let input = import(trial, latest);
+        let input = import(trial, latest, harshness);
         is_over.store(true, Relaxed);
         let edits = rivals.into_iter().map(|rival| rival.join().expect("a rival does not panic"));
         (input, edits.collect::<Result<Vec<Edits>>>())
     });
-    let (input, edits) = (input?, Edits::from_iter(edits?.into_iter().flatten()));
+    let ((input, is_whole), edits) = (input?, Edits::from_iter(edits?.into_iter().flatten()));
     ensure!(edits.len() >= RIVALS, "the rivals edited only {} keys", edits.len());
     trial.note(format!("the import has ended, beside {} edits", edits.len()));
-    lift_limits(trial)?;
+    if trial.is_on_internet {
+        lift_limits(trial)?;
+    }
     trial.await_healed()?;
 
     let mut found = export(trial)?;
     let wanted = BTreeMap::from_iter(input.lines().skip(1).filter_map(|line| line.split_once(',')));
     for (key, value) in wanted {
         let held = found.remove(key);
-        let is_imported = held.as_deref() == Some(value);
+        // One that says that it left keys out may have, or left a key at its earlier line.
+        let is_left_out = || held.as_ref().is_none_or(|it| input.contains(&format!("\n{key},{it}\n")));
+        let is_imported = held.as_deref() == Some(value) || !is_whole && is_left_out();
         let is_right = match edits.get(key) {
             Some(&(edited, is_in_doubt)) => held.as_deref() == edited || is_in_doubt && is_imported,
             None => is_imported,

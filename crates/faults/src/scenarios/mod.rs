@@ -176,6 +176,7 @@ pub const ALL: &[Scenario] = &[
     full("orderers-replaced", 7, orderers::replaced, "a busy key's owner is killed, restarted, paused and leaves, and no write fails").short().cores(2),
     full("retries", 3, retries::through_faults, "writes are sent again with their keys, under kills, pauses, cuts and handoffs").short().cores(2),
     full("import", 3, import::through_faults, "an import meets kills, joins and rival edits, and must equal its input"),
+    full("import-outages", 3, import::through_outages, "the same, with most nodes down for longer than a deadline"),
     internet("internet-import", import::through_faults).short(),
     internet("internet-retries", retries::on_wide_lines),
     Scenario { story: "the same on the usual uplinks", ..internet("internet-retries-narrow", retries::through_faults).known_issue() },

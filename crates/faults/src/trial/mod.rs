@@ -49,7 +49,7 @@ pub struct Trial {
     /// A release that the ring no longer allows to hold ranges.
     pub barred_binary: Option<PathBuf>,
     pub short: bool,
-    is_on_internet: bool,
+    pub is_on_internet: bool,
     has_website: bool,
     website: Option<website::Website>,
     pub history: History,
@@ -95,7 +95,12 @@ impl Trial {
             history: History::new(Dataset::new(rand::random::<u32>().into(), PRELOADED_KEYS)),
             reasons: Reasons::default(),
             loads: Vec::new(),
-            timeline: Timeline { services: vec![(started, Service::Flawless)], ..Timeline::default() },
+            timeline: Timeline {
+                services: vec![(started, Service::Flawless)],
+                // An orderer of 0.4.1 can't tell whether it has applied a write.
+                is_strict: !site.short && site.previous.is_none(),
+                ..Timeline::default()
+            },
             started,
             diary: String::new(),
             counts: BTreeMap::new(),

@@ -55,6 +55,12 @@ fn a_flash_crowd_on_slow_lines_is_served_though_the_keys_orderer_and_two_members
     demand_no_worse(52, Measured { misses: 13, seeds: 20 }, flash_crowd)
 }
 
+/// The test above may stop at its first seed.
+#[test]
+fn no_flash_crowd_of_twelve_collapses() {
+    assert_every_seed(12, |seed| flash_crowd(seed).map(|_| true));
+}
+
 #[test]
 #[should_panic(expected = "misses its figures")]
 fn known_issue_a_flash_crowd_on_slow_lines_may_wait_or_fail_after_three_members_die() {
