@@ -178,6 +178,9 @@ pub(crate) fn write(key: Bytes, change: Change, conditions: Vec<Condition>) -> W
 }
 
 /// The bytes of stored values that an answer carries.
+/// A request goes through no more of values than this before it has waited for its turn.
+pub(crate) const FIRST_TURN_BYTES: usize = 64 << 10;
+
 pub(crate) fn value_bytes(answer: &Answer) -> usize {
     answer.as_ref().map_or(0, Response::value_len)
 }

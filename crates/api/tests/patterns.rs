@@ -8,6 +8,8 @@ use std::cell::Cell;
 use common::{exchange, start};
 use futures_util::future::join_all;
 use ringkeep_core::{Boot, Id, Members, Record, RecordKind, Response, Version};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 /// The time that this thread has run for, in nanoseconds. A crowded machine does not stretch it.
 fn run_time() -> u64 {
@@ -71,5 +73,38 @@ async fn many_connections_take_turns_with_their_questions_about_one_set() {
     }
     for reply in in_turns(join_all(clients)).await {
         assert_eq!(reply.unwrap(), "*2\r\n$1\r\n0\r\n*0\r\n");
+    }
+}
+
+#[tokio::test]
+async fn many_connections_take_turns_to_read_one_set_over_http() {
+    let names = Vec::from_iter((0..10_000).map(|number| format!("{number:a>15}")));
+    let mut set = Record::new("stuck".into(), "".into(), Version { boot: Boot(1), serial: 1 });
+    (set.value, set.kind) = (Members::new(names.iter().map(String::as_bytes)).0, RecordKind::Set);
+    for (line, body) in
+        [("POST /v1/batch/get", r#"{"keys":["stuck"]}"#), ("GET /v1/sets/stuck?limit=10000", "")]
+    {
+        let ports = start(&[]);
+        let head = "Host: localhost\r\nConnection: close\r\nContent-Type: application/json";
+        let request = format!("{line} HTTP/1.1\r\n{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        let ask = async |request: String| {
+            let mut stream = TcpStream::connect(ports.http).await.unwrap();
+            stream.write_all(request.as_bytes()).await.unwrap();
+            stream
+        };
+        let clients = join_all((0..120).map(|_| ask(request.clone()))).await;
+        while ports.archive.lock().unwrap().stuck.len() < clients.len() {
+            tokio::task::yield_now().await;
+        }
+        for call in ports.archive.lock().unwrap().stuck.drain(..) {
+            call.send(Ok(Response::Value(Some(set.clone()))));
+        }
+        let status = async |mut stream: TcpStream| {
+            let mut status = [0; 12];
+            stream.read_exact(&mut status).await.unwrap();
+            status
+        };
+        let statuses = in_turns(join_all(clients.into_iter().map(status))).await;
+        assert!(statuses.iter().all(|it| it == b"HTTP/1.1 200"), "{line}");
     }
 }

@@ -353,6 +353,15 @@ async fn stalled_uploads_lose_their_memory_to_a_client_that_needs_it() {
     assert!(http(&ports, "PUT /v1/keys/k", &value).await.starts_with("HTTP/1.1 201"));
 }
 
+#[tokio::test]
+#[should_panic(expected = "an idle node refuses gets")]
+async fn known_issue_a_pipeline_of_long_gets_is_refused_in_part() {
+    let (ports, value) = (start(&[]), bytes::Bytes::from(vec![b'x'; 1 << 20]));
+    (0..200).for_each(|n| _ = ports.archive.lock().unwrap().put(format!("k{n}"), value.clone()));
+    let replies = exchange(ports.resp, String::from_iter((0..200).map(|n| format!("GET k{n}\r\n")))).await;
+    assert!(replies.matches("x\r\n").count() == 200, "an idle node refuses gets");
+}
+
 /// The node closes hogs within a second, so a slow machine may miss the peak. It then takes a new crowd.
 async fn fill_memory_with_hogs(ports: &Ports) -> Vec<TcpStream> {
     let shed =

@@ -31,7 +31,7 @@ use crate::expected::{Dated, expect};
 use crate::metrics::Operation;
 use crate::permit::Permit;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
-use crate::service::{Service, write};
+use crate::service::{FIRST_TURN_BYTES, Service, value_bytes, write};
 use crate::stint::Stint;
 
 const REPLY_VALUE_BYTES_MAX: usize = 16 << 20;
@@ -228,7 +228,7 @@ fn poll_answer(
     if polled.is_pending() {
         *stint = Stint::default();
     }
-    polled.map(|next| next.map(|((_, place), answer)| (place, stint.check(answer))))
+    polled.map(|next| next.map(|((_, place), answer)| (place, answer)))
 }
 
 /// `unseen` says of each write whether it may be a later try, unknown to its client.
@@ -272,8 +272,16 @@ async fn run(
         polled
     };
     let (mut left, mut mostly_done_after) = (results.len(), deadline.arrived.elapsed());
-    let (mut turn_bytes, mut stint, mut prints) = (0, Stint::default(), Vec::new());
+    let (mut turn_bytes, mut stint, mut prints) =
+        (TURN_BYTES - FIRST_TURN_BYTES, Stint::default(), Vec::new());
     while let Some((place, answer)) = poll_fn(|cx| next_answer(cx, &mut stint)).await {
+        // Many connections' gets of one key end together, so each waits for its turn before a long value's work.
+        turn_bytes += value_bytes(&answer);
+        if turn_bytes >= TURN_BYTES {
+            (turn_bytes, stint) = (0, Stint::default());
+            service.stand_back().await;
+        }
+        let answer = stint.check(answer);
         let may_be_unseen = unseen.get(place as usize) == Some(&true);
         results[place as usize] =
             outcome(answer).unwrap_or_else(|it| failed(if may_be_unseen { it.for_all_tries() } else { it }));
@@ -283,12 +291,7 @@ async fn run(
             mostly_done_after = deadline.arrived.elapsed();
         }
         if let Some(value) = &results[place as usize].value {
-            turn_bytes += value.bytes.len();
             prints.push((place as usize, stint.print(&value.bytes)));
-        }
-        if turn_bytes >= TURN_BYTES {
-            (turn_bytes, stint) = (0, Stint::default());
-            service.stand_back().await;
         }
     }
     for (place, print) in prints {

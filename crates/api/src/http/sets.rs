@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Edited, Members, Misfit, VALUE_LEN_MAX, Written};
+use ringkeep_core::{Change, Edited, Failure, Members, Misfit, VALUE_LEN_MAX, Written};
 use ringkeep_json::{Blob, LIST_LIMIT_MAX, Patch, Patched, SetPage};
 
 use super::conditions::{Preconditions, failure};
@@ -18,7 +18,7 @@ use super::keys::{apply, etag, key_of};
 use super::refusal::{Refusal, parse_json};
 use super::{Due, Permitted, Shared, ages};
 use crate::permit::has_stray_percent;
-use crate::service::Service;
+use crate::service::{FIRST_TURN_BYTES, Service};
 
 pub(super) const PATH: &str = "/v1/sets/";
 const LIMIT_DEFAULT: usize = 1000;
@@ -106,6 +106,10 @@ pub(super) async fn members(
     let record = found.map(|(record, _)| record);
     if record.as_ref().is_some_and(|record| !record.is_set()) {
         return Ok((age, Refusal::from(Misfit::IsPlain)).into_response());
+    }
+    if let Some(record) = record.as_ref().filter(|it| it.value.len() >= FIRST_TURN_BYTES) {
+        service.stand_back().await;
+        record.is_sound().then_some(()).ok_or(Failure::Unavailable)?;
     }
     if let Some(barred) = conditions.bar_read(&headers, record.as_ref()) {
         return Ok((etag(record.map(|it| it.version)), age, barred).into_response());
