@@ -1,6 +1,5 @@
 //! Patterns are matched on the thread that serves every client.
 
-#[expect(dead_code, reason = "it is shared with other tests")]
 mod common;
 
 use std::cell::Cell;
