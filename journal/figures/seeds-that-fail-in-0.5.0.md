@@ -1,5 +1,7 @@
 # Seeds that fail in 0.5.0
 
+> Superseded in part by [Seeds that fail in 0.5.1](seeds-that-fail-in-0.5.1.md).
+
 Seeds 50,001,000 to 50,021,000 ran with debug assertions, on the core as it was mended: 1,200 at 7c793066, 4,700 on the way from there to eb2b13ca, 9,900 at eb2b13ca, 3,600 at 87960099 and 600 at 20fb1b70. Each replays only on its own core.
 Of those 20,000, one lost a write, one gave a wrong answer, and 33 missed a promise of service, or one in 600.
 
