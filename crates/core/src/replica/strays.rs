@@ -47,10 +47,15 @@ impl Strays {
         if behind.clone().any(|(peer, _)| env.cx.is_me(peer)) || !env.cx.budget.has_room(Class::Request) {
             return;
         }
-        let message = codec::encode(&Message::from(ToMember::Accept(accept.clone().into())));
+        // From 0.5.1 on a relayed message needs its sender's endorsement, and only a member may pass an accept on.
+        let passage = env.cx.config.requires_0_5_1.then(|| Passage::FromOrderer(*orderer).into());
+        let accept = Message::from(ToMember::Accept(Accept { passage, ..accept.clone() }.into()));
+        let message = match env.cx.config.requires_0_5_1 {
+            true => accept,
+            false => Message::Relayed { from: *orderer, message: codec::encode(&accept) },
+        };
         for (peer, _) in behind.filter(|(peer, _)| peer.id() != orderer.id()) {
-            let relayed = Message::Relayed { from: *orderer, message: message.clone() };
-            env.cx.send_direct(&env.latest_contact(peer), relayed);
+            env.cx.send_direct(&env.latest_contact(peer), message.clone());
         }
         self.0.remove(&id, |_| 1);
     }

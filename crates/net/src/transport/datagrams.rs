@@ -12,7 +12,7 @@ use ringkeep_core::{Contact, Packet, Sender, Transmit, codec};
 
 use super::traffic::Meter;
 use super::udp::{Batch, Received, Route, Run};
-use super::writers::{Unchecked, has_write};
+use super::writers::{Unchecked, has_write, needs_check};
 use super::{Incoming, Shared, State, knock};
 use crate::emulation::unlabel;
 use crate::session::{
@@ -382,7 +382,7 @@ impl Shared {
                     match frame {
                         // Nor may any other overtake a write.
                         Some(Frame::Packet(packet))
-                            if has_write(&packet) || !deferred.is_empty() || !held_writes.is_empty() =>
+                            if needs_check(&packet) || !deferred.is_empty() || !held_writes.is_empty() =>
                         {
                             deferred.push(Deferred::Packet(Unchecked { from, packet, len }))
                         }

@@ -13,7 +13,7 @@ use super::datagrams::Frame;
 use super::inbox::Undecoded;
 use super::sockets::GATEWAY_RECEIVE_BUFFER_LEN;
 use super::udp::{BATCH_LEN, Batch, Udp};
-use super::writers::{Unchecked, has_write};
+use super::writers::{Unchecked, needs_check};
 use crate::emulation::Emulator;
 use crate::session::{DATAGRAM_LEN_MAX, Decrypter, PEERS_MAX, ROOM_MAX, name_of, sender_of};
 use crate::wire::{canonical, frame};
@@ -169,7 +169,7 @@ impl Hatch {
         }
         let decode = |(from, bytes): (Sender, &[u8])| match Frame::decode(frame::PACKET, bytes)? {
             // A gateway owns nothing, but may be asked to pass a write on.
-            Frame::Packet(packet) if has_write(&packet) => {
+            Frame::Packet(packet) if needs_check(&packet) => {
                 let write = Unchecked { from, packet, len: bytes.len() };
                 shared.check_writer(&mut shared.state.lock(), write, shared.now());
                 None

@@ -349,7 +349,7 @@ impl Transport {
 
     /// Fills in what the protocol knows nothing of.
     fn add_credentials(&self, packet: &mut Packet) {
-        self.shared.endorse_writes(packet);
+        self.shared.endorse_relayed(packet);
         for vitals in packet.vitals_mut() {
             let sessions = &self.shared.state.lock().sessions;
             vitals.guests = sessions.guests(self.shared.now());

@@ -180,7 +180,7 @@ impl Shared {
             state.meter.meet(from.contact.addr, None, self.now());
             match Frame::decode(kind, payload) {
                 Some(Frame::Packet(mut packet)) => {
-                    state.drop_forged_writes(&from, &mut packet, self.now());
+                    state.drop_forgeries(&from, &mut packet, self.now());
                     state.inbox.push_holding(Incoming::Packet(from, packet), held)
                 }
                 Some(Frame::Control(Control::Probe(nonce))) => {

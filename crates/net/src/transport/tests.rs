@@ -154,7 +154,7 @@ async fn a_read_only_member_that_lies_as_a_go_between_is_not_believed() {
     let other = Sender::new(Scene::new(Authority::invite).caller.me, Boot(1));
     let bare = codec::encode(&Message::from(ToOrderer::Submit(submit())));
     let mut endorsed = bare.clone();
-    scene.caller.endorse(&scene.node.contact().key, &mut endorsed, LATER);
+    scene.caller.endorse(&scene.node.contact().key, &mut endorsed, true, LATER);
     for from in [other, Sender::new(scene.caller.me, scene.boot)] {
         for message in [bare.clone(), endorsed.clone()] {
             let datagram = scene.seal(Message::Relayed { from, message });

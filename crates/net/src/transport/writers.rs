@@ -1,10 +1,11 @@
 //! Only a credential says whether its node is read-only. So for a write, a place in the table can't stand in for one.
+//! Nor can a go-between's word stand in for that of a message's sender.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ringkeep_core::wire::{Letter, Submit, ToEntry, ToOrderer, ToParcels};
-use ringkeep_core::{Message, Packet, Sender};
+use ringkeep_core::{Message, Packet, Release, Sender};
 
 use super::{Incoming, Shared, State};
 use crate::session::{TICKS_A_SECOND, Tick, name_of};
@@ -36,6 +37,11 @@ pub fn has_write(packet: &Packet) -> bool {
         Message::Relay { message, .. } | Message::Relayed { message, .. } => is_encoded_write(message),
         message => is_write(message),
     })
+}
+
+/// Whether it must go by way of [`Shared::check_writer`].
+pub fn needs_check(packet: &Packet) -> bool {
+    packet.messages.iter().any(|message| matches!(message, Message::Relayed { .. })) || has_write(packet)
 }
 
 pub struct Unchecked {
@@ -75,12 +81,16 @@ impl State {
         }
     }
 
-    /// A read-only node may pass on only such writes as it can't have made up.
-    pub fn drop_forged_writes(&mut self, from: &Sender, packet: &mut Packet, now: Tick) {
+    /// A node may pass on only what it can't have made up. Releases before 0.5.1 endorse nothing but writes.
+    pub fn drop_forgeries(&mut self, from: &Sender, packet: &mut Packet, now: Tick) {
         let count = packet.messages.len();
+        let all_endorse = self.sessions.membership.identity().oldest_fellow() >= Release::SWITCH_0_5_1;
         packet.messages.retain(|message| match message {
             Message::Relayed { from: origin, message } if from.is_read_only && is_encoded_write(message) => {
                 self.sessions.is_from_writer(origin, message, now)
+            }
+            Message::Relayed { from: origin, message } if all_endorse => {
+                self.sessions.is_from(origin, message, now)
             }
             _ => true,
         });
@@ -88,7 +98,7 @@ impl State {
     }
 
     fn deliver(&mut self, from: Sender, mut packet: Packet, now: Tick) {
-        self.drop_forged_writes(&from, &mut packet, now);
+        self.drop_forgeries(&from, &mut packet, now);
         match self.inbox.is_full() {
             true => self.meter.counts.dropped += 1,
             false => self.inbox.push(Incoming::Packet(from, packet)),
@@ -97,13 +107,13 @@ impl State {
 }
 
 impl Shared {
-    /// The sender can't tell whether its go-between is read-only.
-    pub fn endorse_writes(&self, packet: &mut Packet) {
+    /// The sender can't tell whether its go-between is read-only, or its receiver past the switch.
+    pub fn endorse_relayed(&self, packet: &mut Packet) {
         for message in &mut packet.messages {
             if let Message::Relay { to, message } = message
-                && is_encoded_write(message)
+                && let Ok(inner) = minicbor::decode(message)
             {
-                self.state.lock().sessions.endorse(&to.key, message, self.now());
+                self.state.lock().sessions.endorse(&to.key, message, is_write(&inner), self.now());
             }
         }
     }

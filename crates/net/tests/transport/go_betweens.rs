@@ -1,5 +1,5 @@
 use ringkeep_core::wire::{Command, Submit, ToOrderer};
-use ringkeep_core::{Boot, Change, Message, Packet, Sender, Write, codec};
+use ringkeep_core::{Boot, Change, Message, Packet, Sender, Vote, Write, codec};
 
 use crate::ring::{FOR_EVER, Node, Ring};
 
@@ -43,6 +43,24 @@ async fn a_read_only_go_between_passes_a_write_on_only_as_it_was_sent() {
 
         // With no endorsement.
         assert!(!arrives(&volunteer, orderer, from, &put(len)).await);
-        assert!(arrives(&other, orderer, from, &put(len)).await);
+        assert!(!arrives(&other, orderer, from, &put(len)).await);
+    }
+}
+
+#[tokio::test]
+async fn a_go_between_casts_no_other_nodes_vote() {
+    let ring = Ring::found();
+    let (member, orderer, liar) = (ring.join().await, &ring.founder, ring.join().await);
+    let vote =
+        |seq| codec::encode(&Message::from(ToOrderer::Accepted { seq, vote: Vote::fresh(1), salt: None }));
+    let asked = Message::Relay { to: orderer.contact(), message: vote(1) };
+    let (from, Some(Message::Relay { message, .. })) = hand_over(asked, &member, &liar).await else {
+        panic!("the go-between got no vote");
+    };
+    assert_eq!(Vec::from_iter(Message::relayed_in(&message).map(|it| codec::encode(&it))), [vote(1)]);
+    let changed = [&vote(2), &message[vote(1).len()..]].concat();
+    for (message, arrives) in [(vote(1), false), (changed, false), (message, true)] {
+        let (_, passed) = hand_over(Message::Relayed { from, message }, &liar, orderer).await;
+        assert_eq!(passed.is_some(), arrives);
     }
 }
