@@ -239,6 +239,7 @@ impl World {
 
     /// Changes a packet that leaves a machine whose program lies, and notes one that may take a lie from its cache.
     pub(crate) fn tell_lies(&mut self, m: usize, to: Id, packet: &mut Packet) {
+        self.pass_odd_program(m, to, packet);
         let machine = &mut self.machines[m];
         let pulls = packet.messages.iter().any(crate::is!(Transfer(Pull(_))));
         machine.may_be_named |= pulls && machine.has_forged_copy(Table::Cache);

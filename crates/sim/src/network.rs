@@ -22,7 +22,7 @@ pub(crate) fn public_address(serial: u32, region: usize) -> SocketAddr {
 }
 
 pub(crate) fn region_of(addr: SocketAddr) -> usize {
-    usize::from(addr.port() - PORT_FIRST)
+    usize::from(addr.port().saturating_sub(PORT_FIRST))
 }
 
 pub(crate) fn serial_of(addr: SocketAddr) -> u32 {
@@ -53,7 +53,11 @@ impl Settings {
     pub fn one_way(&self, rng: &mut fastrand::Rng, from: SocketAddr, to: SocketAddr) -> Micros {
         match self.latency {
             Latency::Flat(round_trip) => (round_trip + rng.u64(..=round_trip / 20)) / 2,
-            Latency::Wan => self.wan.one_way(region_of(from), region_of(to), rng.f64()).as_micros() as Micros,
+            Latency::Wan => {
+                // A liar may name an address in no region.
+                let to = region_of(to) % self.wan.round_trip_ms.len();
+                self.wan.one_way(region_of(from), to, rng.f64()).as_micros() as Micros
+            }
         }
     }
 }

@@ -147,6 +147,9 @@ impl Story {
     }
 
     fn tell(&self, ring: &mut Ring) -> Checked {
+        if let Some(twist) = self.plan.twist.filter(|it| it.has_odd_node()) {
+            return crate::odd::tell(ring, &self.plan, twist);
+        }
         let may_be_strangers = self.form_and_suffer(ring, None)?;
         ring.world.crash_altered();
         ring.stop_faults();

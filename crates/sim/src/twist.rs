@@ -14,6 +14,19 @@ pub enum Twist {
     Doubts,
     /// One member's program lies in its answers, while the rest suffer faults that harm no disk
     Liar,
+    /// One node's disk is edited again and again, in any row of any table
+    EditedDisk,
+    /// One node's program changes any field of any message that it sends
+    Garbler,
+    /// One node's program sends other nodes' messages as its own, changed or not
+    Mimic,
+}
+
+impl Twist {
+    /// Whether it has a story and a judge of its own.
+    pub(crate) fn has_odd_node(self) -> bool {
+        matches!(self, Twist::EditedDisk | Twist::Garbler | Twist::Mimic)
+    }
 }
 
 impl Plan {
@@ -37,6 +50,16 @@ impl Plan {
             Twist::Doubts => {
                 self.faults.extend([FaultKind::Disaster, FaultKind::Crash]);
                 self.lingers = true;
+            }
+            Twist::EditedDisk | Twist::Garbler | Twist::Mimic => {
+                // So that many ranges lie far from the odd node.
+                (self.settings.replicas, self.nodes) =
+                    pick(rng, &[(3, 14), (3, 14), (5, 10), (5, 20), (7, 12)]);
+                (self.settings.switch_from, self.settings.switch_0_5_1_from) = (Some(0), Some(0));
+                (self.settings.table_capacity, self.settings.hidden_share, self.row_percent) =
+                    (100_000, 0.0, 0);
+                // It demands that a message come out of the codec as it went in, which a garbled one may not.
+                self.settings.datagram_len = None;
             }
             Twist::Liar => {
                 use FaultKind::*;

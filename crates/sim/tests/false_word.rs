@@ -2,10 +2,13 @@
 
 use rayon::prelude::*;
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::wire::{Errand, Rank, Tidings, TimeCheck, ToElection, ToMember, ToRecovery};
+use ringkeep_core::wire::{
+    Accept, Errand, Order, Rank, Refusal, Tidings, TimeCheck, ToElection, ToEntry, ToMember, ToOrderer,
+    ToRecovery,
+};
 use ringkeep_core::{
-    Id, Mandate, Message, Progress, ProgressSum, RecoveryOrder, Roster, RosterInfo, Span, Tick, TickBounds,
-    UNSIGNED_EPOCH_MAX, codec,
+    Ballot, Id, Mandate, Message, Progress, ProgressSum, RecoveryOrder, Request, Response, Roster,
+    RosterInfo, Span, Tick, TickBounds, UNSIGNED_EPOCH_MAX, codec,
 };
 use ringkeep_sim::operator::signer;
 use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings, is};
@@ -184,9 +187,114 @@ fn a_changed_program_ends_no_roster_by_word_of_a_recovery() -> Checked {
     })
 }
 
+/// Its seats are three of the next hosts, and its keys are on the far side of a ring of 24.
+fn far_range() -> Checked<(Ring, Span, Roster, String)> {
+    let mut ring = Ring::formed(1, Settings { replicas: 3, ..settings(true) }, 0..24)?;
+    ring.clear_away()?;
+    let key = ring.keys_of(ODD + 3).next().unwrap();
+    assert!(ring.put(0, &key)?.is_ok(), "the set-up failed");
+    let mut held = ring.world.machines[ODD + 3].disk.holdings().into_iter();
+    let (span, held) = held.find(|(span, _)| span.contains(Id::of_key(key.as_bytes()))).unwrap();
+    Ok((ring, span, held.roster, key))
+}
+
+#[test]
+fn a_changed_program_claims_no_far_range() -> Checked {
+    (0..5).into_par_iter().try_for_each(|nth| {
+        let (mut ring, span, true_roster, key) = far_range()?;
+        let seats =
+            Vec::from_iter((ODD - 2..=ODD).rev().map(|m| ring.world.machines[m].status().unwrap().me));
+        let roster = Roster::new(RosterInfo { epoch: 1 << 20, seats, lead: 0, ..(*true_roster).clone() });
+        let ballot = Ballot { round: 1, ..Ballot::first(true_roster.epoch) };
+        let (order, id) = (Order { span, ballot, tag: 1 }, Id::of_key(key.as_bytes()));
+        let lies: [Message; 5] = [
+            ToMember::Installed { span, roster: roster.clone() }.into(),
+            ToMember::Installed { span: Span::ALL, roster: roster.clone() }.into(),
+            ToMember::Retire { span, roster }.into(),
+            ToMember::Prepare { order, roster: true_roster.clone() }.into(),
+            ToMember::Accept(Accept::new(order, id, None).into()).into(),
+        ];
+        let (before, answer) = (ring.world.machines[ODD + 3].disk.holdings(), ring.get(0, &key)?);
+        for _ in 0..3 {
+            (0..24).filter(|m| *m != ODD).for_each(|m| ring.world.send_as(ODD, m, lies[nth].clone()));
+            ring.run_for(SECOND)?;
+        }
+        let terms = |all: Vec<(Span, Holding)>| {
+            Vec::from_iter(
+                all.into_iter().filter(|it| it.0 == span).map(|(_, it)| (it.promised, it.superseded)),
+            )
+        };
+        assert_eq!(terms(ring.world.machines[ODD + 3].disk.holdings()), terms(before), "lie {nth}");
+        assert_eq!((ring.get(0, &key)?, ring.put(0, &key)?.err()), (answer, None), "lie {nth}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_strangers_word_of_a_fork_ends_no_run() -> Checked {
+    let (mut ring, span, roster, _) = far_range()?;
+    let reason = Refusal::Forked(ring.world.machines[ODD + 3].status().unwrap().me.boot, None);
+    ring.world.send_as(ODD, ODD + 3, ToOrderer::Refused { span, epoch: roster.epoch, reason }.into());
+    ring.run_for(SECOND)
+}
+
+#[test]
+fn a_node_that_was_not_asked_gives_no_status() -> Checked {
+    let mut ring = filled(settings(true))?;
+    ring.world.snare([1], is!(Entry(ToEntry::Inspect { .. })));
+    let request = ring.begin(0, Request::Inspect(Some(ring.world.machines[1].contact)));
+    ring.watch(request);
+    ring.await_snared(1)?;
+    let [Message::Entry(ToEntry::Inspect { tag })] = ring.world.lift_snares()[0].packet.messages[..] else {
+        panic!("no question was snared")
+    };
+    let status = Box::new(ring.world.machines[ODD].status().unwrap());
+    ring.world.send_as(ODD, 0, ToEntry::Inspected { tag, status }.into());
+    let id = ring.world.machines[1].id();
+    assert!(matches!(&ring.wait_for(&[request])?[0], Ok(Response::Status(it)) if it.me.id() == id));
+    Ok(())
+}
+
+/// Tells machine 0, as if it had asked, that the whole ring's time was broken at that rank.
+fn tell_of_a_break(ring: &mut Ring, rank: Rank) -> Checked {
+    ring.world.snare([1], is!(Time(TimeCheck::Tell { timeline: Some(_), .. })));
+    ring.await_snared(1)?;
+    let mut tell = ring.world.lift_snares().remove(0).packet.messages.remove(0);
+    if let Message::Time(TimeCheck::Tell { timeline: Some(it), .. }) = &mut tell {
+        it.floor = rank;
+    }
+    ring.world.send_as(ODD, 0, tell);
+    Ok(())
+}
+
+#[test]
+fn a_told_rank_leaves_room_for_later_breaks() -> Checked {
+    let mut ring = filled(settings(true))?;
+    tell_of_a_break(&mut ring, Rank(u64::MAX))?;
+    ring.world
+        .screen(0..ODD, is!(Time(TimeCheck::Tell { timeline: Some(it), .. }) if it.floor == Rank(u64::MAX)));
+    expect_service(&mut ring)?;
+    assert!(ring.world.lift_snares().is_empty(), "a break has the last rank");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "Overdue")]
+fn known_issue_a_changed_program_breaks_the_time_and_has_writes_refused() {
+    let story = || {
+        let mut ring = filled(settings(true))?;
+        for rank in 1..10 {
+            tell_of_a_break(&mut ring, Rank(rank))?;
+            assert_eq!(ring.put(0, &key(0))?.err(), None);
+        }
+        Checked::Ok(())
+    };
+    story().expect("the set-up failed")
+}
+
 #[test]
 #[should_panic(expected = "Unavailable")]
-fn known_issue_a_changed_program_names_a_roster_for_any_span() {
+fn known_issue_a_changed_program_names_a_roster_for_ranges_near_it() {
     let story = || {
         let mut ring = filled(settings(true))?;
         let gateway = add_gateway(&mut ring)?;

@@ -4,10 +4,13 @@
 #![deny(clippy::wildcard_enum_match_arm)]
 
 use crate::replica::env::Env;
+use crate::replica::nearness::is_from_afar;
 use crate::replica::rumours::{self, Rumours, is_small};
 use crate::types::{Ballot, RecoveryOrder, Roster, Sender, Span, kept};
+use crate::wire::ring::OverlayMessage;
 use crate::wire::{
-    Errand, Hold, Message, Order, Refusal, Sweep, ToElection, ToMember, ToOrderer, ToRecovery, ToTransfer,
+    ErasureNews, Errand, Hold, Message, Order, Refusal, Relaying, Sweep, Tidings, TimeCheck, ToElection,
+    ToEntry, ToMember, ToOrderer, ToParcels, ToRecovery, ToTransfer,
 };
 
 /// More bids than one epoch sees in a year.
@@ -16,13 +19,19 @@ const ROUND_LEAP_MAX: u32 = 1 << 26;
 enum Need<'a> {
     /// It asks, hints or casts its sender's own vote, or its role weighs it.
     Nothing,
-    /// Only an orderer should send it, but nothing shows that one has.
+    /// It answers a question, and its role takes it only from a node that was asked.
+    Question,
+    /// One node's word is taken for it. The journal says what that can cost.
     Unguarded,
-    /// This node may promise that ballot, so it must be within reach.
-    Bound(Span, Ballot),
+    /// Only a member of that span's roster can have sent it.
+    Seat(Span, u64),
+    /// The same, and this node may promise that ballot, so it must be within reach.
+    Ballot(Span, Ballot),
+    /// It acts on a roster, so it needs a second word if its sender could have no seat there.
+    Nearness(Span, &'a Roster),
     /// It says that a roster is installed.
     SecondWord(Span, &'a Roster),
-    BoundAndSecondWord(Order, &'a Roster),
+    BallotAndSecondWord(Order, &'a Roster),
     Mandate(&'a RecoveryOrder),
     MandateToHold(Span, &'a Hold),
     /// The sender must lead the attempt with that nonce.
@@ -39,34 +48,87 @@ fn need_of(message: &Message) -> Need<'_> {
         Message::Transfer(message) => need_at_transfer(message),
         Message::Recovery(message) => need_at_recovery(message),
         Message::Sounding(_) | Message::Challenge(_) => Need::Nothing,
-        // These never come this way.
-        Message::Pulse(_)
-        | Message::Tidings(_)
-        | Message::Postmark(_)
-        | Message::Time(_)
-        | Message::Erasures(_)
-        | Message::Entry(_)
-        | Message::Parcel(_)
-        | Message::Overlay(_)
-        | Message::Relaying(_)
+        // The rest never come this way, so each need below must be met where the message is handled.
+        Message::Entry(message) => need_at_entry(message),
+        Message::Overlay(message) => need_at_overlay(message),
+        // The time needs two hosts, but a timeline's name and breaks need only one.
+        Message::Time(TimeCheck::Ask { .. } | TimeCheck::Tell { .. }) => Need::Unguarded,
+        Message::Erasures(
+            ErasureNews::Digest(..)
+            | ErasureNews::Known(..)
+            | ErasureNews::Orders { .. }
+            | ErasureNews::Gone(..)
+            | ErasureNews::Left { .. },
+        ) => Need::Unguarded,
+        Message::Relaying(Relaying::Ask { .. } | Relaying::Hail { .. }) => Need::Nothing,
+        Message::Relaying(Relaying::Terms { .. } | Relaying::Hailed { .. }) => Need::Unguarded,
+        // Their mandates and sums are checked.
+        Message::Tidings(
+            Tidings::Digest(..)
+            | Tidings::Sectors(..)
+            | Tidings::News(..)
+            | Tidings::Preface(..)
+            | Tidings::Caveat(..),
+        )
+        | Message::Pulse(_)
+        | Message::Postmark(_) => Need::Nothing,
+        // What they carry comes here by itself. The transport checks who sent a relayed message.
+        Message::Parcel(ToParcels::Piece { .. } | ToParcels::Cover { .. } | ToParcels::Want { .. })
         | Message::Relay { .. }
-        | Message::Relayed { .. }
-        | Message::DirectPathWorks
-        | Message::DirectPathFails => Need::Nothing,
+        | Message::Relayed { .. } => Need::Nothing,
+        Message::DirectPathWorks | Message::DirectPathFails => Need::Nothing,
+    }
+}
+
+fn need_at_entry(message: &ToEntry) -> Need<'_> {
+    match message {
+        ToEntry::Report(_) | ToEntry::Receipt { .. } => Need::Nothing,
+        ToEntry::Outcome { .. }
+        | ToEntry::Outcomes { .. }
+        | ToEntry::Got { .. }
+        | ToEntry::Declined { .. }
+        | ToEntry::Told { .. }
+        | ToEntry::Taken { .. }
+        | ToEntry::HubFull { .. }
+        | ToEntry::Peeked(_)
+        | ToEntry::Inspected { .. }
+        | ToEntry::Ordered { .. }
+        | ToEntry::Erasing { .. } => Need::Question,
+        ToEntry::Inspect { .. } | ToEntry::Ask { .. } | ToEntry::Peek(_) => Need::Nothing,
+        ToEntry::Polled { .. } | ToEntry::Hot { .. } | ToEntry::Erase { .. } => Need::Unguarded,
+    }
+}
+
+/// No answer rests on the overlay, but ranges move by it.
+fn need_at_overlay(message: &OverlayMessage) -> Need<'_> {
+    use OverlayMessage::*;
+    match message {
+        Ping(..) | Pong(..) | Stabilize(..) | Steady(..) | Lookup(..) | Taken(..) | Check(..) | Meet(..)
+        | Spreading(..) | Compare(..) | Sums(..) | Pull(..) | Explain(..) | Twin(..) => Need::Nothing,
+        State(..)
+        | Found { .. }
+        | Report(..)
+        | Correct { .. }
+        | Tell(..)
+        | Introduce(..)
+        | Spread(..)
+        | Part { .. }
+        | Pulled(..)
+        | Confirmed { .. } => Need::Unguarded,
     }
 }
 
 fn need_at_member(message: &ToMember) -> Need<'_> {
     match message {
         ToMember::Installed { span, roster } => Need::SecondWord(*span, roster),
-        ToMember::Prepare { order, roster } => Need::BoundAndSecondWord(*order, roster),
+        ToMember::Prepare { order, roster } => Need::BallotAndSecondWord(*order, roster),
         // The quorum that its sender has had may be the sender alone.
         ToMember::Retire { span, roster } if is_small(roster) => Need::SecondWord(*span, roster),
-        ToMember::Retire { .. } => Need::Unguarded,
-        ToMember::Accept(accept) => Need::Bound(accept.order.span, accept.order.ballot),
+        ToMember::Retire { span, roster } => Need::Nearness(*span, roster),
+        ToMember::Accept(accept) => Need::Ballot(accept.order.span, accept.order.ballot),
         ToMember::Sweep(Sweep { order, .. })
         | ToMember::Fetch { order, .. }
-        | ToMember::Survey { order, .. } => Need::Bound(order.span, order.ballot),
+        | ToMember::Survey { order, .. } => Need::Ballot(order.span, order.ballot),
         // Those come again, one by one.
         ToMember::Accepts(_) => Need::Nothing,
         ToMember::Read(_)
@@ -86,8 +148,8 @@ fn need_at_election(message: &ToElection) -> Need<'_> {
         ToElection::Announce { route, .. } => Need::SecondWord(route.span, &route.roster),
         ToElection::Recover { order, .. } => Need::Mandate(order),
         ToElection::Recovered { .. } => Need::OlderRing,
-        ToElection::Beat { order, .. } => Need::Bound(order.span, order.ballot),
-        ToElection::Handover { .. } => Need::Unguarded,
+        ToElection::Beat { order, .. } => Need::Ballot(order.span, order.ballot),
+        ToElection::Handover { span, ballot, .. } => Need::Seat(*span, ballot.epoch),
         ToElection::Opinion { .. } | ToElection::SteersBy { .. } => Need::Nothing,
     }
 }
@@ -95,7 +157,7 @@ fn need_at_election(message: &ToElection) -> Need<'_> {
 fn need_at_orderer(message: &ToOrderer) -> Need<'_> {
     match message {
         ToOrderer::Refused { span, reason, .. } => match reason {
-            Refusal::Outbid(ballot) => Need::Bound(*span, *ballot),
+            Refusal::Outbid(ballot) => Need::Ballot(*span, *ballot),
             Refusal::Superseded(roster) => Need::SecondWord(*span, roster),
             Refusal::Behind | Refusal::Fenced(_) | Refusal::Unwilling | Refusal::Forked(..) => Need::Nothing,
         },
@@ -120,7 +182,8 @@ fn need_at_transfer(message: &ToTransfer) -> Need<'_> {
         ToTransfer::Fill(fill) if is_small(&fill.route.roster) => {
             Need::SecondWord(fill.route.span, &fill.route.roster)
         }
-        ToTransfer::Fill(_) | ToTransfer::SendPage(_) => Need::Unguarded,
+        ToTransfer::Fill(fill) => Need::Nearness(fill.route.span, &fill.route.roster),
+        ToTransfer::SendPage(_) => Need::Unguarded,
         ToTransfer::Compare { .. }
         | ToTransfer::Compared { .. }
         | ToTransfer::Pull(_)
@@ -155,11 +218,16 @@ pub(super) fn passes(env: &mut Env, rumours: &mut Rumours, from: &Sender, messag
         is_believed
     };
     match need_of(message) {
-        Need::Nothing | Need::Unguarded => true,
-        Need::Bound(span, ballot) => is_within_reach(env, span, ballot),
+        Need::Nothing | Need::Question | Need::Unguarded => true,
+        Need::Seat(span, epoch) => is_seated(env, from, span, epoch),
+        Need::Ballot(span, ballot) => is_own_ballot(env, from, span, ballot),
+        Need::Nearness(span, roster) => !is_from_afar(env, from, span) || is_believed(env, span, roster),
         Need::SecondWord(span, roster) => is_believed(env, span, roster),
-        Need::BoundAndSecondWord(Order { span, ballot, .. }, roster) => {
-            is_within_reach(env, span, ballot) && is_believed(env, span, roster)
+        Need::BallotAndSecondWord(Order { span, ballot, .. }, roster) => {
+            let is_its_own = ballot.epoch == roster.epoch && roster.seat_of(from.id()).is_some();
+            (is_its_own || is_older_ring)
+                && is_own_ballot(env, from, span, ballot)
+                && is_believed(env, span, roster)
         }
         Need::Mandate(order) if order.mandate.is_none() && is_older_ring => true,
         Need::Mandate(order) => {
@@ -174,6 +242,18 @@ pub(super) fn passes(env: &mut Env, rumours: &mut Rumours, from: &Sender, messag
         }
         Need::OlderRing => is_older_ring || !kept("word-needs-a-mandate"),
     }
+}
+
+fn is_own_ballot(env: &Env, from: &Sender, span: Span, ballot: Ballot) -> bool {
+    is_seated(env, from, span, ballot.epoch) && is_within_reach(env, span, ballot)
+}
+
+/// Under any other epoch the sender only gets a refusal.
+fn is_seated(env: &Env, from: &Sender, span: Span, epoch: u64) -> bool {
+    let mut rosters = env.disk.slots.held(span).map(|(_, held)| &held.roster);
+    !env.cx.config.requires_0_5_1
+        || rosters.all(|roster| roster.epoch != epoch || roster.seat_of(from.id()).is_some())
+        || !kept("an-order-comes-from-a-seat")
 }
 
 /// A round near the last would leave no bid to pass it, and have the member take its own disk for altered.

@@ -25,6 +25,8 @@ pub const OVERTAKING_MIN: Duration = Duration::from_secs(2);
 const LEAD_CHARGED_MAX: Duration = Duration::from_millis(2500);
 /// They travel with every answer about the time.
 const BREAKS_MAX: usize = 8;
+/// Past the ranks that a clock can reach, a peer raises them only by so much at a time.
+const RANK_LEAP_MAX: u64 = 1 << 32;
 
 impl RingTime {
     /// In microseconds, and negative if it is behind.
@@ -150,8 +152,10 @@ impl Timeline {
 
     pub fn learn(&mut self, other: &Timeline) {
         if self.name.is(other.name) && kept("a-break-is-passed-on") {
-            self.raise_floor(other.floor);
-            other.breaks.iter().for_each(|it| self.add(*it));
+            let reach = self.ranks().max().unwrap_or_default().0.saturating_add(RANK_LEAP_MAX);
+            let is_within_reach = |rank: &Rank| rank.leaves_room() || rank.0 <= reach;
+            self.raise_floor(Some(other.floor).filter(is_within_reach).unwrap_or_default());
+            other.breaks.iter().filter(|it| is_within_reach(&it.rank)).for_each(|it| self.add(*it));
         }
     }
 }

@@ -62,6 +62,14 @@ impl Inquiries {
         });
     }
 
+    pub fn was_put_to(&self, tag: u64, node: Id) -> bool {
+        self.open.get(tag).is_some_and(|open| match &open.inquiry {
+            Inquiry::Locate { .. } => false,
+            Inquiry::Inspect { contact, .. } | Inquiry::Erase { contact, .. } => contact.id() == node,
+            Inquiry::Recover { order, .. } => order.plan.agent.id() == node,
+        })
+    }
+
     pub fn finish(&mut self, tag: u64, answer: Answer) {
         self.answers.extend(self.open.remove(tag).map(|open| (open.ticket, answer)));
     }

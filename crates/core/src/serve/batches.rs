@@ -144,6 +144,10 @@ impl Batches {
     }
 
     /// Takes out the gets of a key that their orderer has answered.
+    pub fn was_sent_to(&self, batch: u64, node: Id) -> bool {
+        self.sent.get(batch).is_some_and(|it| it.orderer.id() == node)
+    }
+
     pub fn take(&mut self, batch: u64, index: u8) -> OfOneKey {
         let taken = self.sent.update(batch, |batch| {
             let gets = batch.gets.get_mut(usize::from(index)).map(std::mem::take).unwrap_or_default();

@@ -170,6 +170,7 @@ pub struct World {
     pub(crate) disks_replaced: u64,
     /// The full names of the records that disks have altered.
     pub(crate) forged: std::collections::BTreeSet<ringkeep_core::Version>,
+    pub(crate) odd_program: Option<crate::odd::Program>,
     /// The nodes whose new disk had slots, and so could pass for an intact one.
     pub(crate) given_old_disks: Vec<Id>,
     /// A large ring keeps none.
@@ -224,6 +225,7 @@ impl World {
             totals: Totals::default(),
             disks_replaced: 0,
             forged: Default::default(),
+            odd_program: None,
             given_old_disks: Vec::new(),
             ledger: Some(Ledger::default()),
             shard: 0,

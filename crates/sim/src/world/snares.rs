@@ -32,7 +32,7 @@ pub(super) struct Snare {
 #[derive(Clone)]
 pub struct Snared {
     pub to: usize,
-    from: Sender,
+    pub(crate) from: Sender,
     pub packet: Packet,
 }
 

@@ -80,6 +80,8 @@ pub(super) struct Errand {
     search: Search,
     /// While it is awaited, with when it was asked.
     hub: Option<(Id, Time)>,
+    /// It stays once the hub is late.
+    asked_hub: Option<Id>,
     misses: i8,
     has_route: bool,
     /// Not while the uplink has kept its canvass from asking. A full uplink is also what refuses the plain get.
@@ -129,6 +131,7 @@ impl Errand {
             source: None,
             search,
             hub,
+            asked_hub: None,
             misses,
             has_route,
             has_done_its_best: true,
@@ -138,6 +141,7 @@ impl Errand {
 
     pub fn ask_hub(&mut self, env: &mut Env, hub: &Contact, path: Path) {
         env.cx.send(hub, ToEntry::Peek(self.peek));
+        self.asked_hub = Some(hub.id());
         (self.hub, self.wake_at) = (Some((hub.id(), env.cx.now)), env.cx.now + patience(&path));
     }
 
@@ -201,6 +205,10 @@ impl Errand {
         let was_awaited = self.search.nodes.iter().any(|it| it.is_awaited && it.id() == from.id());
         self.search.note_answer(env, from);
         was_awaited && self.search.nodes.iter().all(|it| !it.is_awaited || it.is_late(env.cx.now))
+    }
+
+    pub fn has_asked(&self, id: Id) -> bool {
+        self.asked_hub == Some(id) || self.is_member(id)
     }
 
     pub fn is_member(&self, id: Id) -> bool {

@@ -238,7 +238,8 @@ impl AgedGets {
 
     pub fn handle_peeked(&mut self, env: &mut Env, gets: &mut Gets, from: &Sender, peeked: Peeked) {
         let Peeked { tag, glimpse, direct } = peeked;
-        let Some(was_last) = self.errands.update(tag, |it| it.note_answer(env, from)) else { return };
+        let note_answer = |it: &mut Errand| it.has_asked(from.id()).then(|| it.note_answer(env, from));
+        let Some(was_last) = self.errands.update(tag, note_answer).flatten() else { return };
         let Some(errand) = self.errands.get(tag) else { return };
         let id = errand.peek.id;
         gets.hear_heat(env, id, direct, errand.peek.readers.is_none() && errand.is_member(from.id()));

@@ -202,6 +202,9 @@ impl Gets {
     /// The messages between hubs and their readers, but for the questions themselves.
     pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToEntry) {
         match message {
+            // Any node can guess a tag.
+            ToEntry::Told { tag, .. } | ToEntry::Taken { tag, .. }
+                if !self.questions.get(tag).is_some_and(|question| question.was_put_to(from)) => {}
             ToEntry::Told { tag, told, direct, .. } => {
                 let id = self.questions.get(tag).map(|question| question.id);
                 self.questions.update(tag, |question| question.handle_told(env, from, told));

@@ -117,6 +117,10 @@ impl Question {
         env.cx.now + backoff(env.cx.links.stranger_timeout(), self.tried.len() as u32)
     }
 
+    pub fn was_put_to(&self, hub: &Sender) -> bool {
+        self.tried.contains(&hub.id())
+    }
+
     /// Whether that is the reply that the question was waiting for.
     fn note_reply(&mut self, env: &mut Env, from: &Sender) -> bool {
         self.has_any_replied = true;
