@@ -187,9 +187,10 @@ fn a_changed_program_ends_no_roster_by_word_of_a_recovery() -> Checked {
     })
 }
 
-/// Its seats are three of the next hosts, and its keys are on the far side of a ring of 24.
+/// A range whose seats are chosen from 8 hosts, and the odd one is the 22nd.
 fn far_range() -> Checked<(Ring, Span, Roster, String)> {
-    let mut ring = Ring::formed(1, Settings { replicas: 3, ..settings(true) }, 0..24)?;
+    let mut ring = Ring::formed(1, Settings { replicas: 3, table_capacity: 100, ..settings(true) }, 0..24)?;
+    ring.run_for(40 * SECOND)?;
     ring.clear_away()?;
     let key = ring.keys_of(ODD + 3).next().unwrap();
     assert!(ring.put(0, &key)?.is_ok(), "the set-up failed");
@@ -244,8 +245,7 @@ fn a_node_that_was_not_asked_gives_no_status() -> Checked {
     ring.world.snare([1], is!(Entry(ToEntry::Inspect { .. })));
     let request = ring.begin(0, Request::Inspect(Some(ring.world.machines[1].contact)));
     ring.watch(request);
-    ring.await_snared(1)?;
-    let [Message::Entry(ToEntry::Inspect { tag })] = ring.world.lift_snares()[0].packet.messages[..] else {
+    let [Message::Entry(ToEntry::Inspect { tag })] = ring.await_snared(1)?[0].packet.messages[..] else {
         panic!("no question was snared")
     };
     let status = Box::new(ring.world.machines[ODD].status().unwrap());
@@ -258,10 +258,9 @@ fn a_node_that_was_not_asked_gives_no_status() -> Checked {
 /// Tells machine 0, as if it had asked, that the whole ring's time was broken at that rank.
 fn tell_of_a_break(ring: &mut Ring, rank: Rank) -> Checked {
     ring.world.snare([1], is!(Time(TimeCheck::Tell { timeline: Some(_), .. })));
-    ring.await_snared(1)?;
-    let mut tell = ring.world.lift_snares().remove(0).packet.messages.remove(0);
+    let mut tell = ring.await_snared(1)?.remove(0).packet.messages.remove(0);
     if let Message::Time(TimeCheck::Tell { timeline: Some(it), .. }) = &mut tell {
-        it.floor = rank;
+        (it.floor, it.led) = (rank, Some(vec![rank]));
     }
     ring.world.send_as(ODD, 0, tell);
     Ok(())
@@ -283,11 +282,8 @@ fn a_told_rank_leaves_room_for_later_breaks() -> Checked {
 fn known_issue_a_changed_program_breaks_the_time_and_has_writes_refused() {
     let story = || {
         let mut ring = filled(settings(true))?;
-        for rank in 1..10 {
-            tell_of_a_break(&mut ring, Rank(rank))?;
-            assert_eq!(ring.put(0, &key(0))?.err(), None);
-        }
-        Checked::Ok(())
+        tell_of_a_break(&mut ring, Rank(1))?;
+        expect_service(&mut ring)
     };
     story().expect("the set-up failed")
 }

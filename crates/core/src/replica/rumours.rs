@@ -10,7 +10,6 @@ use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
 use crate::context::config::REPLICAS_MIN;
 use crate::replica::env::Env;
-use crate::replica::nearness::is_from_afar;
 use crate::replica::{aside, member};
 use crate::rules::{Holding, Slot};
 use crate::types::{Id, Roster, Sender, Span, Time, Vote, kept, majority, ms};
@@ -99,7 +98,7 @@ impl Rumours {
             backed.extend(others.iter().cloned());
             backed.gaps(&span.range()).next().is_none()
         };
-        let is_believed = roster.vote_of_run(from.id(), from.boot).is_some_and(|vote| vote.fresh) && !is_from_afar(env, from, span)
+        let is_believed = roster.vote_of_run(from.id(), from.boot).is_some_and(|vote| vote.fresh)
             || is_backed()
             || roster.is_attested_to(env.cx.me.id(), || env.cx.config.secret.attesting_key(), span);
         // A node that takes no seat has nothing else to show for a second word, when the first is said again.

@@ -4,7 +4,7 @@
 #![deny(clippy::wildcard_enum_match_arm)]
 
 use crate::replica::env::Env;
-use crate::replica::nearness::is_from_afar;
+use crate::replica::nearness::FarTellers;
 use crate::replica::rumours::{self, Rumours, is_small};
 use crate::types::{Ballot, RecoveryOrder, Roster, Sender, Span, kept};
 use crate::wire::ring::OverlayMessage;
@@ -27,8 +27,8 @@ enum Need<'a> {
     Seat(Span, u64),
     /// The same, and this node may promise that ballot, so it must be within reach.
     Ballot(Span, Ballot),
-    /// It acts on a roster, so it needs a second word if its sender could have no seat there.
-    Nearness(Span, &'a Roster),
+    /// It acts on a roster, so its sender must be one that could have a seat there. So must that of the next two.
+    Nearness(Span),
     /// It says that a roster is installed.
     SecondWord(Span, &'a Roster),
     BallotAndSecondWord(Order, &'a Roster),
@@ -124,7 +124,7 @@ fn need_at_member(message: &ToMember) -> Need<'_> {
         ToMember::Prepare { order, roster } => Need::BallotAndSecondWord(*order, roster),
         // The quorum that its sender has had may be the sender alone.
         ToMember::Retire { span, roster } if is_small(roster) => Need::SecondWord(*span, roster),
-        ToMember::Retire { span, roster } => Need::Nearness(*span, roster),
+        ToMember::Retire { span, .. } => Need::Nearness(*span),
         ToMember::Accept(accept) => Need::Ballot(accept.order.span, accept.order.ballot),
         ToMember::Sweep(Sweep { order, .. })
         | ToMember::Fetch { order, .. }
@@ -138,6 +138,7 @@ fn need_at_member(message: &ToMember) -> Need<'_> {
         | ToMember::Recall { .. }
         | ToMember::RecallTag(_)
         | ToMember::CheckNotes(_)
+        | ToMember::FarTeller { .. }
         | ToMember::Doubt { .. } => Need::Nothing,
     }
 }
@@ -182,7 +183,7 @@ fn need_at_transfer(message: &ToTransfer) -> Need<'_> {
         ToTransfer::Fill(fill) if is_small(&fill.route.roster) => {
             Need::SecondWord(fill.route.span, &fill.route.roster)
         }
-        ToTransfer::Fill(fill) => Need::Nearness(fill.route.span, &fill.route.roster),
+        ToTransfer::Fill(fill) => Need::Nearness(fill.route.span),
         ToTransfer::SendPage(_) => Need::Unguarded,
         ToTransfer::Compare { .. }
         | ToTransfer::Compared { .. }
@@ -208,10 +209,16 @@ fn need_at_recovery(message: &ToRecovery) -> Need<'_> {
 }
 
 /// Whether the role may have it. Any other is dropped, as the network might have done.
-pub(super) fn passes(env: &mut Env, rumours: &mut Rumours, from: &Sender, message: &Message) -> bool {
+pub(super) fn passes(
+    env: &mut Env,
+    rumours: &mut Rumours,
+    far_tellers: &mut FarTellers,
+    from: &Sender,
+    message: &Message,
+) -> bool {
     let is_older_ring = !env.cx.config.requires_0_5_1;
     let mut is_believed = |env: &mut Env, span, roster| {
-        let is_believed = rumours.believes(env, from, span, roster);
+        let is_believed = far_tellers.heeds(env, from, span) && rumours.believes(env, from, span, roster);
         if !is_believed {
             rumours::answer_unbelieved(env, from, message);
         }
@@ -221,7 +228,7 @@ pub(super) fn passes(env: &mut Env, rumours: &mut Rumours, from: &Sender, messag
         Need::Nothing | Need::Question | Need::Unguarded => true,
         Need::Seat(span, epoch) => is_seated(env, from, span, epoch),
         Need::Ballot(span, ballot) => is_own_ballot(env, from, span, ballot),
-        Need::Nearness(span, roster) => !is_from_afar(env, from, span) || is_believed(env, span, roster),
+        Need::Nearness(span) => far_tellers.heeds(env, from, span),
         Need::SecondWord(span, roster) => is_believed(env, span, roster),
         Need::BallotAndSecondWord(Order { span, ballot, .. }, roster) => {
             let is_its_own = ballot.epoch == roster.epoch && roster.seat_of(from.id()).is_some();

@@ -92,6 +92,8 @@ pub(crate) fn tell(ring: &mut Ring, plan: &Plan, twist: Twist) -> Checked {
         ring.run_for(50 * MS)?;
     }
     ring.settle()?;
+    // Far tellers are asked about only among hosts that have been there for so long.
+    ring.run_for(30 * SECOND)?;
     // The rosters on the odd disk may be false.
     ring.world.ledger = None;
     let odd =

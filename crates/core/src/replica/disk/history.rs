@@ -149,12 +149,12 @@ impl History {
         let has_keys = rows.has_open(Table::Records) || rows.has_open(Table::Tombstones);
         self.syncing_counts = has_keys || have_slots_progressed || !kept("only-votes-are-progress");
         if self.syncing_counts {
-            rows.put(Table::Meta, Meta::Batches.row(), &(self.batches_synced + 1));
+            rows.put(Table::Meta, Meta::Batches.row(), &self.batches_synced.saturating_add(1));
         }
     }
 
     pub(super) fn note_synced(&mut self) {
-        self.batches_synced += u64::from(self.syncing_counts);
+        self.batches_synced = self.batches_synced.saturating_add(self.syncing_counts.into());
         self.has_this_run = true;
     }
 }
