@@ -43,7 +43,6 @@ pub use disk::{Disk, Rows};
 pub use line::Line;
 pub use machine::{Fate, Machine};
 pub use network::{Cut, Latency, Noise};
-pub use odd::FALSE_TIMELINE;
 pub use plan::{FaultKind, Plan};
 pub use plight::{Plight, Plights};
 pub use ring::Ring;

@@ -16,8 +16,10 @@ pub enum Twist {
     Liar,
     /// One node's disk is edited again and again, in any row of any table
     EditedDisk,
-    /// One node's program changes any field of any message that it sends
+    /// One node's program changes any field of any message that it sends, but for timelines
     Garbler,
+    /// The same, and timelines too
+    FalseTime,
     /// One node's program sends other nodes' messages as its own, changed or not
     Mimic,
 }
@@ -25,7 +27,7 @@ pub enum Twist {
 impl Twist {
     /// Whether it has a story and a judge of its own.
     pub(crate) fn has_odd_node(self) -> bool {
-        matches!(self, Twist::EditedDisk | Twist::Garbler | Twist::Mimic)
+        matches!(self, Twist::EditedDisk | Twist::Garbler | Twist::FalseTime | Twist::Mimic)
     }
 }
 
@@ -51,7 +53,7 @@ impl Plan {
                 self.faults.extend([FaultKind::Disaster, FaultKind::Crash]);
                 self.lingers = true;
             }
-            Twist::EditedDisk | Twist::Garbler | Twist::Mimic => {
+            Twist::EditedDisk | Twist::Garbler | Twist::FalseTime | Twist::Mimic => {
                 // So that many ranges lie far from the odd node.
                 (self.settings.replicas, self.nodes) =
                     pick(rng, &[(3, 14), (3, 14), (5, 10), (5, 20), (7, 12)]);

@@ -59,13 +59,14 @@ fn hosts_before(env: &Env, key: Id, node: Id) -> Option<Vec<Peer>> {
 }
 
 impl FarTellers {
-    /// Whether the sender may tell this node of a roster for that span.
-    pub fn heeds(&mut self, env: &mut Env, from: &Sender, span: Span) -> bool {
+    /// Whether the sender may tell this node of a roster for that span. Anyone may, if its epoch is no news here.
+    pub fn heeds(&mut self, env: &mut Env, from: &Sender, span: Span, epoch: Option<u64>) -> bool {
         let teller = from.id();
         if !env.cx.config.requires_0_5_1 || teller == env.cx.me.id() || !kept("a-far-teller-is-asked-about") {
             return true;
         }
-        let shared = env.disk.slots.held(span).filter(|(_, held)| is_fellow(held, teller));
+        let is_known = |held: &Holding| epoch.is_some_and(|epoch| epoch <= held.newest_roster().epoch);
+        let shared = env.disk.slots.held(span).filter(|(_, held)| is_known(held) || is_fellow(held, teller));
         let shared = RangeInclusiveSet::from_iter(shared.map(|(part, _)| part.range()));
         // The key just after the teller is the farthest of all.
         let farthest = |part: Span| if part.contains(teller.next()) { teller.next() } else { part.first };

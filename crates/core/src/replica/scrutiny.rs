@@ -217,8 +217,9 @@ pub(super) fn passes(
     message: &Message,
 ) -> bool {
     let is_older_ring = !env.cx.config.requires_0_5_1;
-    let mut is_believed = |env: &mut Env, span, roster| {
-        let is_believed = far_tellers.heeds(env, from, span) && rumours.believes(env, from, span, roster);
+    let mut is_believed = |env: &mut Env, span, roster: &Roster| {
+        let is_believed = far_tellers.heeds(env, from, span, Some(roster.epoch))
+            && rumours.believes(env, from, span, roster);
         if !is_believed {
             rumours::answer_unbelieved(env, from, message);
         }
@@ -228,7 +229,7 @@ pub(super) fn passes(
         Need::Nothing | Need::Question | Need::Unguarded => true,
         Need::Seat(span, epoch) => is_seated(env, from, span, epoch),
         Need::Ballot(span, ballot) => is_own_ballot(env, from, span, ballot),
-        Need::Nearness(span) => far_tellers.heeds(env, from, span),
+        Need::Nearness(span) => far_tellers.heeds(env, from, span, None),
         Need::SecondWord(span, roster) => is_believed(env, span, roster),
         Need::BallotAndSecondWord(Order { span, ballot, .. }, roster) => {
             let is_its_own = ballot.epoch == roster.epoch && roster.seat_of(from.id()).is_some();

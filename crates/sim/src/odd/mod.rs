@@ -17,9 +17,6 @@ use crate::violation::demand;
 use crate::world::trace;
 use crate::{Checked, Cut, MS, Machine, Micros, Plan, Ring, SECOND, Twist, Violation, pick};
 
-/// A known issue. It is reported last, so that it hides no other.
-pub const FALSE_TIMELINE: &str = "a false timeline has writes refused";
-
 const KEYS: usize = 24;
 const STEP: Micros = 250 * MS;
 /// Promise 8's time.
@@ -41,7 +38,6 @@ struct Key {
     put_at: Micros,
     got_at: Micros,
     wrong_answer: Option<String>,
-    last_failure: Option<Failure>,
     /// Whether the odd node has had a seat.
     is_seated: bool,
     /// Whether it has been among the hosts that the seats are chosen from.
@@ -55,7 +51,7 @@ impl Key {
                 (self.value, self.put_at) = (Some(value), now)
             }
             (Some(value), Err(Failure::OutcomeUnknown)) => _ = self.doubtful.insert(value),
-            (_, Err(failure)) => self.last_failure = Some(failure),
+            (_, Err(_)) => {}
             (None, Ok(Response::Value(record))) => {
                 let got = record.map(|it| it.value);
                 if got != self.value && !got.as_ref().is_some_and(|it| self.doubtful.remove(it)) {
@@ -119,8 +115,7 @@ impl Story<'_> {
     fn suffer(&mut self, plan: &Plan) -> Checked {
         let world = &mut self.ring.world;
         trace!(world, "{:?} IS ODD", world.machines[self.odd].id());
-        let percent = if self.twist == Twist::Garbler { pick(&mut world.rng, &[5, 20, 100]) } else { 0 };
-        world.odd_program = Some(Program::new(self.odd, percent, world.rng.u64(..)));
+        world.odd_program = Some(Program::new(self.odd, self.twist, &mut world.rng));
         let (end, has_faults) = (world.now + plan.length.min(HEAL), world.rng.u8(..4) > 0);
         while self.ring.world.now < end {
             if self.twist == Twist::EditedDisk && self.ring.world.rng.u8(..3) == 0 {
@@ -258,7 +253,6 @@ impl Story<'_> {
         }
         let (odd, program) = (self.ring.world.machines[self.odd].id(), self.ring.world.odd_program.as_ref());
         self.keys.sort_by_key(|key| key.is_seated);
-        let mut voided = None;
         for key in &self.keys {
             let id = Id::of_key(&key.name);
             let has_ordered = key.is_seated && program.is_some_and(|it| it.ordered.contains(&id));
@@ -273,17 +267,12 @@ impl Story<'_> {
             if let Some(wrong) = key.wrong_answer.as_ref().filter(|_| !may_be_wrong) {
                 demand!(false, format!("a wrong answer where the odd node has {place}"), "{detail}: {wrong}");
             }
-            let is_voided = key.got_at > healed_at && key.last_failure == Some(Failure::Overdue);
-            if !may_stop && !is_served(key) && is_voided && program.is_some_and(|it| it.has_told_a_timeline) {
-                voided.get_or_insert(Violation::new(FALSE_TIMELINE, detail));
-                continue;
-            }
             demand!(
                 may_stop || is_served(key),
                 format!("a range stops where the odd node has {place}"),
                 "{detail}"
             );
         }
-        voided.map_or(Ok(()), Err)
+        Ok(())
     }
 }

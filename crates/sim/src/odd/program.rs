@@ -7,7 +7,7 @@ use ringkeep_core::{Id, Message, Packet, Sender, Span, codec};
 
 use super::garble::garble;
 use crate::world::trace;
-use crate::{Plight, Snared, World};
+use crate::{Plight, Snared, Twist, World, pick};
 
 /// An encoding begins with the numbers of its kind.
 type Kind = [u8; 6];
@@ -21,20 +21,29 @@ pub(crate) struct Program {
     overheard: BTreeMap<Kind, (Id, Packet)>,
     /// Where its node has bid or acted as the orderer.
     pub ordered: rangemap::RangeInclusiveSet<Id>,
-    /// Whether it has changed one.
-    pub has_told_a_timeline: bool,
+    /// A false one is a known issue, which stops so much that it would hide any other.
+    changes_timelines: bool,
 }
 
 impl Program {
-    pub fn new(m: usize, percent: u8, salt: u64) -> Program {
+    pub fn new(m: usize, twist: Twist, rng: &mut fastrand::Rng) -> Program {
+        let percent = match twist {
+            Twist::Garbler | Twist::FalseTime => pick(rng, &[5, 20, 100]),
+            _ => 0,
+        };
+        let (overheard, ordered) = Default::default();
         Program {
             m,
             percent,
-            salt,
-            overheard: BTreeMap::new(),
-            ordered: Default::default(),
-            has_told_a_timeline: false,
+            salt: rng.u64(..),
+            overheard,
+            ordered,
+            changes_timelines: twist == Twist::FalseTime,
         }
+    }
+
+    fn garble(&self, rng: &mut fastrand::Rng, message: &Message) -> Option<Message> {
+        garble(rng, message).filter(|lie| self.changes_timelines || timeline_in(lie) == timeline_in(message))
     }
 }
 
@@ -89,11 +98,10 @@ impl World {
                     kind_of(message).iter().fold(program.salt, |sum, it| sum.rotate_left(8) ^ u64::from(*it));
                 if fastrand::Rng::with_seed(kind).u8(..100) < program.percent
                     && self.rng.bool()
-                    && let Some(lie) = garble(&mut self.rng, message)
+                    && let Some(lie) = program.garble(&mut self.rng, message)
                 {
                     trace!(self, "{:?} > {to:?} GARBLED {message:?} to {lie:?}", self.machines[m].id());
                     self.totals.plights.note(Plight::Lied);
-                    program.has_told_a_timeline |= timeline_in(&lie) != timeline_in(message);
                     *message = lie;
                 }
             }
@@ -103,16 +111,15 @@ impl World {
 
     /// Sends another node's message as its own, changed or not, to its receiver or to all.
     pub(super) fn mimic(&mut self) {
-        let Some(Program { m, overheard, has_told_a_timeline, .. }) = &mut self.odd_program else { return };
-        let (machine, rng) = (&self.machines[*m], &mut self.rng);
+        let Some(program) = &self.odd_program else { return };
+        let (machine, rng) = (&self.machines[program.m], &mut self.rng);
         let (Some((to, mut packet)), Some(process)) =
-            (rng.choice(overheard.values()).cloned(), &machine.process)
+            (rng.choice(program.overheard.values()).cloned(), &machine.process)
         else {
             return;
         };
         let Some(told) = packet.messages.pop() else { return };
-        let lie = (0..rng.u8(..3)).fold(told.clone(), |it, _| garble(rng, &it).unwrap_or(it));
-        *has_told_a_timeline |= timeline_in(&lie) != timeline_in(&told);
+        let lie = (0..rng.u8(..3)).fold(told, |it, _| program.garble(rng, &it).unwrap_or(it));
         packet.messages.push(lie);
         // A node that may write can put any value without lying.
         let from = Sender { is_read_only: true, ..Sender::new(machine.contact, process.boot) };
