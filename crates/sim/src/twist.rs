@@ -16,9 +16,9 @@ pub enum Twist {
     Liar,
     /// One node's disk is edited again and again, in any row of any table
     EditedDisk,
-    /// One node's program changes any field of any message that it sends, but for timelines
+    /// One node's program changes any field of any message that it sends, but for hearsay about the time
     Garbler,
-    /// The same, and timelines too
+    /// The same, and that too
     FalseTime,
     /// One node's program sends other nodes' messages as its own, changed or not
     Mimic,

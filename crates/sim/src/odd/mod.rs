@@ -256,11 +256,12 @@ impl Story<'_> {
         for key in &self.keys {
             let id = Id::of_key(&key.name);
             let has_ordered = key.is_seated && program.is_some_and(|it| it.ordered.contains(&id));
+            let was_hub = program.is_some_and(|it| it.asked_as_hub.contains(&id));
             let (may_stop, may_be_wrong) = match self.twist {
                 Twist::EditedDisk => (has_ordered, false),
                 // It has claimed to order all of them.
-                Twist::Mimic => (key.is_near, key.is_near),
-                _ => (has_ordered, has_ordered),
+                Twist::Mimic => (key.is_near, key.is_near || was_hub),
+                _ => (has_ordered, has_ordered || was_hub),
             };
             let place = if key.is_seated { "a seat" } else { "no seat" };
             let detail = format!("{:?} ({id:?}), beside {odd:?}", key.name);

@@ -1,8 +1,8 @@
 //! A program that changes any message of its own, or sends any that another node has sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ringkeep_core::wire::{Reply, TimeCheck, Timeline, ToElection, ToMember, ToOrderer};
+use ringkeep_core::wire::{Reply, Standing, TimeCheck, Timeline, ToElection, ToEntry, ToMember, ToOrderer};
 use ringkeep_core::{Id, Message, Packet, Sender, Span, codec};
 
 use super::garble::garble;
@@ -21,8 +21,10 @@ pub(crate) struct Program {
     overheard: BTreeMap<Kind, (Id, Packet)>,
     /// Where its node has bid or acted as the orderer.
     pub ordered: rangemap::RangeInclusiveSet<Id>,
-    /// A false one is a known issue, which stops so much that it would hide any other.
-    changes_timelines: bool,
+    /// The keys that it has been asked for as a hub.
+    pub asked_as_hub: BTreeSet<Id>,
+    /// False hearsay about it is a known issue, which stops so much that it would hide any other.
+    changes_time: bool,
 }
 
 impl Program {
@@ -31,19 +33,20 @@ impl Program {
             Twist::Garbler | Twist::FalseTime => pick(rng, &[5, 20, 100]),
             _ => 0,
         };
-        let (overheard, ordered) = Default::default();
+        let (overheard, ordered, asked_as_hub) = Default::default();
         Program {
             m,
             percent,
             salt: rng.u64(..),
             overheard,
             ordered,
-            changes_timelines: twist == Twist::FalseTime,
+            asked_as_hub,
+            changes_time: twist == Twist::FalseTime,
         }
     }
 
     fn garble(&self, rng: &mut fastrand::Rng, message: &Message) -> Option<Message> {
-        garble(rng, message).filter(|lie| self.changes_timelines || timeline_in(lie) == timeline_in(message))
+        garble(rng, message).filter(|lie| self.changes_time || hearsay_in(lie) == hearsay_in(message))
     }
 }
 
@@ -59,13 +62,17 @@ fn is_endorsed(message: &Message) -> bool {
     matches!(message, Message::Relayed { .. })
 }
 
-fn timeline_in(message: &Message) -> Option<&Timeline> {
+/// What it passes on about the time: a timeline, and a time that two hosts have agreed on.
+fn hearsay_in(message: &Message) -> (Option<&Timeline>, Option<Standing>) {
     match message {
-        Message::Time(TimeCheck::Ask { timeline, .. } | TimeCheck::Tell { timeline, .. })
-        | Message::Orderer(ToOrderer::Reply { reply: Reply::Promised { timeline, .. }, .. }) => {
-            timeline.as_ref()
+        Message::Time(TimeCheck::Ask { timeline, standing, .. }) => (timeline.as_ref(), *standing),
+        &Message::Time(TimeCheck::Tell { ref timeline, time, seconded, .. }) => {
+            (timeline.as_ref(), seconded.map(|seconded| Standing { time, seconded }))
         }
-        _ => None,
+        Message::Orderer(ToOrderer::Reply { reply: Reply::Promised { timeline, .. }, .. }) => {
+            (timeline.as_ref(), None)
+        }
+        _ => (None, None),
     }
 }
 
@@ -84,6 +91,11 @@ impl World {
     pub(crate) fn pass_odd_program(&mut self, m: usize, to: Id, packet: &mut Packet) {
         let Some(mut program) = self.odd_program.take() else { return };
         if m != program.m {
+            for message in packet.messages.iter().filter(|_| to == self.machines[program.m].id()) {
+                if let Message::Entry(ToEntry::Ask { id, .. }) = message {
+                    program.asked_as_hub.insert(*id);
+                }
+            }
             if let Some(message) =
                 self.rng.choice(&packet.messages).filter(|it| !it.is_head() && !is_endorsed(it))
             {
