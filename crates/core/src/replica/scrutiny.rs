@@ -51,8 +51,10 @@ fn need_of(message: &Message) -> Need<'_> {
         // The rest never come this way, so each need below must be met where the message is handled.
         Message::Entry(message) => need_at_entry(message),
         Message::Overlay(message) => need_at_overlay(message),
-        // The time needs two hosts, but a timeline's name and breaks need only one.
-        Message::Time(TimeCheck::Ask { .. } | TimeCheck::Tell { .. }) => Need::Unguarded,
+        // A poll needs two hosts, but hearsay of their agreement needs only one, and so does a timeline.
+        Message::Time(TimeCheck::Ask { .. } | TimeCheck::Tell { .. } | TimeCheck::Retreats(_)) => {
+            Need::Unguarded
+        }
         Message::Erasures(
             ErasureNews::Digest(..)
             | ErasureNews::Known(..)
