@@ -7,8 +7,8 @@
 1. A poll waits 1 s for its answers, and all of this node's took longer. So the first ended the poll, and the node broke the time for want of vouchers.
 2. The news waited in the same queue, which looks like a clock that lags. Every hearer might be ahead of the broken time, so its writes were void for a deadline and 5 s.
 
-**Fix.** If even the first answer takes over 0.5 s, the rest get their second from then. And a hearer that may be ahead by at most 2.5 s names the break, and takes that much off its writes' time. It passes the figure on, in a new field that older nodes skip.
-A later and lower figure does not help the writes in hand, as a pause could have caused it. A greater lead voids writes as before, since an orderer's term may still serve those.
+**Fix.** If even the first answer takes over 0.5 s, the rest get their second from then. And a hearer that may be ahead by at most 6 s names the break, and takes that much off its writes' time. It passes the figure on, in a new field that older nodes skip.
+A later and lower figure does not help the writes in hand, as a pause could have caused it. A greater lead voids writes as before, since an orderer's term may still serve those. My first bound was 2.5 s, and seed 1329 then had news that was 3.3 s late, from a node that had since died.
 
 | simulated puts that were refused | neither | the poll alone | the charge alone | both |
 | --- | --- | --- | --- | --- |

@@ -131,6 +131,10 @@ impl Machine {
         self.process.as_ref().is_some_and(|process| process.node.is_catching_up())
     }
 
+    pub fn ring_time(&self) -> Option<ringkeep_core::wire::RingTime> {
+        Some(self.process.as_ref()?.node.ring_time()?.time)
+    }
+
     pub fn last_return(&self) -> Option<Time> {
         self.process.as_ref()?.node.last_return().0
     }

@@ -21,8 +21,8 @@ pub const CALM_SPELL_MAX: Duration = Duration::from_secs(3);
 pub const AGE_UNHURRIED: Duration = Duration::from_secs(1);
 /// Half of the Redis port's deadline. Writes that are sent closer together may land in either order.
 pub const OVERTAKING_MIN: Duration = Duration::from_secs(2);
-/// A longer lead over a break would leave the Redis port's writes no time.
-const LEAD_CHARGED_MAX: Duration = Duration::from_millis(2500);
+/// A longer lead over a break would leave a write too little time, and an orderer's term may serve it uncharged.
+const LEAD_CHARGED_MAX: Duration = Duration::from_secs(6);
 /// They travel with every answer about the time.
 const BREAKS_MAX: usize = 8;
 /// Past the ranks that a clock can reach, a peer raises them only by so much at a time.

@@ -34,7 +34,9 @@ pub(super) struct Lateness {
     /// By machine. One that is still frozen has `Micros::MAX`.
     thawed_at: FxHashMap<usize, Micros>,
     /// Some clock has gone back, or has been further off its rate than a time daemon takes it.
-    pub has_wild_clock: bool,
+    has_wild_clock: bool,
+    /// When that last held of each machine. One whose rate is still wild has `Micros::MAX`.
+    wild_at: FxHashMap<usize, Micros>,
     /// Until shortly after a node was put back. A new run may take its time from that one, and so lose time too.
     pub reverted_until: Micros,
 }
@@ -75,7 +77,21 @@ impl World {
 
     /// Whether a machine's clocks may have missed some of the time since then, for all that it can tell.
     pub(crate) fn may_have_lost_time(&self, m: usize, since: Micros) -> bool {
-        self.lateness.has_wild_clock || self.lateness.thawed_at.get(&m).is_some_and(|at| *at >= since)
+        [&self.lateness.wild_at, &self.lateness.thawed_at].iter().any(|it| it.get(&m) >= Some(&since))
+    }
+
+    pub(super) fn note_clock_rate(&mut self, m: usize, percent: u64) {
+        if percent.abs_diff(100) > 100 / 12 {
+            self.lateness.has_wild_clock = true;
+            self.lateness.wild_at.insert(m, Micros::MAX);
+        } else if let Some(at) = self.lateness.wild_at.get_mut(&m) {
+            *at = self.now.min(*at);
+        }
+    }
+
+    pub(super) fn note_revert(&mut self, m: usize) {
+        (self.lateness.has_wild_clock, self.lateness.reverted_until) = (true, self.now + 10 * SECOND);
+        self.lateness.wild_at.insert(m, self.now);
     }
 
     /// Peers can show a freeze only if they have set the machine's clock, and most hosts have not been frozen too.

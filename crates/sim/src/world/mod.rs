@@ -551,7 +551,7 @@ impl World {
         if self.is_frozen(m) {
             return;
         }
-        self.lateness.has_wild_clock |= percent.abs_diff(100) > 100 / 12;
+        self.note_clock_rate(m, percent);
         trace!(self, "{:?} CLOCK runs at {percent}%", self.machines[m].id());
         self.machines[m].clock.set_rate(self.now, percent);
         self.flush(m);

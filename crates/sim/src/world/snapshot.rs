@@ -58,8 +58,7 @@ impl World {
         clocks: Clocks,
     ) {
         self.replace_disk(m, old.disk.copy());
-        self.lateness.has_wild_clock = true;
-        self.lateness.reverted_until = self.now + 10 * crate::SECOND;
+        self.note_revert(m);
         self.thaw(m);
         trace!(self, "{:?} REVERTED to {:.6}, clocks {clocks:?}", old.id(), crate::seconds(taken_at));
         let mut process = old.process.expect("a snapshot is of a running node");

@@ -81,6 +81,24 @@ fn a_gateway_whose_wall_clock_is_put_right_after_a_freeze_begins_a_new_run() -> 
     Ok(())
 }
 
+/// The member has restarted behind a cut, and goes by a wall clock that is minutes off.
+#[test]
+fn a_gateway_that_hears_only_an_unset_clock_keeps_its_time() -> Checked {
+    for seed in 0..8 {
+        let (mut ring, _) = ring(seed, 0..3)?;
+        let gateway = add_gateway(&mut ring);
+        ring.run_for(10 * SECOND)?;
+        let (time, began) = (ring.world.machines[gateway].ring_time().unwrap(), ring.world.now);
+        ring.world.cuts.push(Cut::Apart(vec![ORDERER, gateway]));
+        ring.world.crash(ORDERER);
+        ring.world.start(ORDERER);
+        ring.run_for(4 * SECOND)?;
+        let passed = ring.world.machines[gateway].ring_time().unwrap().lead_over(time);
+        assert!(passed.abs_diff((ring.world.now - began) as i64) < SECOND, "seed {seed}: {passed}");
+    }
+    Ok(())
+}
+
 fn fill_modems(ring: &mut Ring, seed: u64, slow: &[usize]) {
     slow.iter().for_each(|&m| ring.world.set_line(m, Line::Bloated([1200, 2000][seed as usize % 2] * MS)));
 }

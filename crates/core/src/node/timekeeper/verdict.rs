@@ -34,6 +34,10 @@ impl Timekeeper {
         let own = (!cx.config.gateway).then_some((Lead::default(), clock.is_set()));
         let voices = || self.voters().map(|it| (it.lead, it.is_set)).chain(own);
         let is_any_set = voices().any(|(_, is_set)| is_set);
+        if clock.is_set() && !is_any_set && kept("a-gateway-follows-no-unset-clock") {
+            // Those are only wall clocks.
+            return 0;
+        }
         let votes: Vec<Lead> = voices().filter(|(_, is_set)| *is_set == is_any_set).map(|it| it.0).collect();
         let median = Lead::median(&votes);
         let is_ahead = |lead: i64| {
