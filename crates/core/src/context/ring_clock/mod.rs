@@ -13,6 +13,7 @@ mod warnings;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::ages::OwnTime;
 use self::agreements::Agreements;
 pub(crate) use self::dating::Due;
 pub use self::dating::Waited;
@@ -58,9 +59,9 @@ pub struct KeptTime {
     seconded: Option<RingTime>,
     voided_at: Option<RingTime>,
     given_up: Option<RingTime>,
+    own_time: OwnTime,
     agreements: Agreements,
     is_proven: bool,
-    is_hearsay: bool,
 }
 
 #[derive(Clone, Default)]
@@ -96,13 +97,12 @@ pub(crate) struct RingClock {
     seconded: Option<RingTime>,
     /// The latest time that it has stepped back from.
     given_up: Option<RingTime>,
+    own_time: OwnTime,
     /// As of its last step back.
     given_back: (RealTime, GivenBack),
     pub retreats: Retreats,
     agreements: Agreements,
     pub missed: Duration,
-    /// When it left its own time on the word of fewer hosts than a quorum, which may all have been frozen.
-    pub hearsay_since: Option<RealTime>,
     /// How far ahead of its peers it may be, as it took their time from a slow answer.
     pub overshoot: Duration,
     /// How often this node has set it anew, put it back or broken it.
@@ -412,23 +412,33 @@ impl RingClock {
     }
 
     pub fn kept_time(&self, now: RealTime) -> KeptTime {
-        let RingClock { seconded, voided_at, given_up, is_proven, .. } = *self;
+        let RingClock { seconded, voided_at, given_up, own_time, is_proven, .. } = *self;
         let (timeline, news, agreements) =
             (self.timeline.clone(), self.news.clone(), self.agreements.clone());
-        let (time, is_hearsay) = (self.at(now), self.hearsay_since.is_some());
-        KeptTime { time, timeline, news, seconded, voided_at, given_up, agreements, is_proven, is_hearsay }
+        KeptTime {
+            time: self.at(now),
+            timeline,
+            news,
+            seconded,
+            voided_at,
+            given_up,
+            own_time,
+            agreements,
+            is_proven,
+        }
     }
 
     pub fn resume(&mut self, kept: KeptTime, now: RealTime) {
         self.offset = Some(kept.time.0.wrapping_sub(now.as_micros()));
         self.open(now);
-        (self.is_inherited, self.hearsay_since) = (true, kept.is_hearsay.then_some(now));
+        self.is_inherited = true;
         KeptTime {
             timeline: self.timeline,
             news: self.news,
             seconded: self.seconded,
             voided_at: self.voided_at,
             given_up: self.given_up,
+            own_time: self.own_time,
             agreements: self.agreements,
             is_proven: self.is_proven,
             ..
@@ -449,6 +459,7 @@ impl RingClock {
         }
         self.setbacks += u32::from(by < -(TOLERANCE.as_micros() as i64));
         let before = self.at(now);
+        self.own_time.note_step(before, by);
         if self.is_set && by < -LEAD_UNHEEDED_MICROS && kept("a-step-back-may-end-a-cut") {
             self.given_up = Some(self.given_up.map_or(before, |it| it.or_later(before)));
         }

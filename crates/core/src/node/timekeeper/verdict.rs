@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use super::lead::{Lead, TOLERANCE_MICROS};
-use super::{Answer, Reach, Timekeeper, Witness};
+use super::{Answer, Reach, Timekeeper};
 use crate::context::Context;
 use crate::replica::disk::Slots;
 use crate::rules::lateness::{self, LEAD_UNHEEDED_MICROS};
-use crate::types::{Id, Peer, Span, kept, majority, secs};
+use crate::types::{Id, Peer, Span, kept, secs};
 use crate::wire::{RingTime, TimelineName};
 
 /// Nodes that all start together must agree for so long, or the first pairs to meet would each set a time of their own.
@@ -110,30 +110,12 @@ impl Timekeeper {
         }
     }
 
-    /// A step forward from a time that was set only adds to ages.
-    fn review_hearsay(&self, cx: &mut Context, correction: i64) {
-        let mut hosts: Vec<&Peer> = Vec::new();
-        for Witness { peer, .. } in self.voices().filter(|it| it.answer.is_some()) {
-            if !hosts.iter().any(|it| it.shares_host(peer)) {
-                hosts.push(peer);
-            }
-        }
-        let (now, clock) = (cx.pace.real_now(), &mut cx.ring_clock);
-        let step = if clock.is_set() { -correction } else { correction.abs() };
-        if hosts.len() >= majority(cx.config.replicas.into()) {
-            clock.hearsay_since = None;
-        } else if step > LEAD_UNHEEDED_MICROS && kept("few-hosts-time-ages-nothing") {
-            clock.hearsay_since = Some(now);
-        }
-    }
-
     pub(super) fn conclude(&mut self, cx: &mut Context, slots: &Slots) {
         let name = self.choose_timeline(cx);
         // If most of its fellows have no time either, there is none to wait for.
         let has_heard_most =
             self.is_asking_fellows_to_set(cx) && 2 * self.answers().count() >= self.witnesses.len();
         let correction = if self.reach > Reach::One { self.correction(cx) } else { 0 };
-        self.review_hearsay(cx, correction);
         let agreeing = self.seconders(cx).filter(|it| it.lead.error_after(correction).is_some());
         let seconded = agreeing.min_by_key(|it| it.lead.most - it.lead.least).map(|it| it.time);
 

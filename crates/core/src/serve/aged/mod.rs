@@ -66,8 +66,6 @@ pub(super) struct AgedGets {
     awaited_len: usize,
     /// A bit for each of the last answers, which is set if its range was not vouched for.
     unvouched: u16,
-    /// When a quorum last answered a get. Its postmarks showed any time that the clock lacks.
-    quorum_heard_at: RealTime,
     progress: VecDeque<Progress>,
 }
 
@@ -83,10 +81,6 @@ impl Client {
 
 fn clocks(env: &mut Env) -> Option<Now> {
     env.cx.both_clocks().filter(|_| env.cx.config.requires_0_5 && !env.cx.is_lone())
-}
-
-fn is_a_quorums(response: &Response) -> bool {
-    matches!(response, Response::Value(_) | Response::Ranked(..) | Response::Long { .. })
 }
 
 impl Entry {
@@ -115,10 +109,6 @@ impl Entry {
 }
 
 impl AgedGets {
-    fn trusted_clocks(&self, env: &mut Env) -> Option<Now> {
-        clocks(env).filter(|_| env.cx.ring_clock.hearsay_since.is_none_or(|it| it < self.quorum_heard_at))
-    }
-
     /// Takes a get that costs the ring nothing, and counts it among the `clients` if it must wait. Gives any other
     /// request back, and makes a plain one of a get that no copy could answer.
     pub fn screen(&mut self, env: &mut Env, queued: Queued, clients: &mut usize) -> Option<Queued> {
@@ -137,12 +127,12 @@ impl AgedGets {
             deadline: *deadline,
             allowed: *allowed,
         };
-        let Some(now) = self.trusted_clocks(env).filter(|_| max_age >= MAX_AGE_MIN) else {
+        let Some(now) = clocks(env).filter(|_| max_age >= MAX_AGE_MIN) else {
             return Some(Queued { request: client.plain(), ..queued });
         };
         let id = Id::of_key(&client.key);
         if let Some((since, record)) = self.cache.get(env.cx, id)
-            && let Some(age) = since.age_within(max_age, now)
+            && let Some(age) = env.cx.age_for_client(since, max_age, now)
         {
             env.cx.modes.note(Mode::CachedAnswer);
             env.cx.events.push_back(Event::Answer(client.ticket, client.found(age, record.as_ref())));
@@ -275,7 +265,8 @@ impl AgedGets {
         record: Option<Record>,
     ) -> Option<()> {
         let errand = self.errands.get(tag)?;
-        let age = since.age_within(errand.max_age, self.trusted_clocks(env)?)?;
+        let now = clocks(env)?;
+        let age = env.cx.age_for_client(since, errand.max_age, now)?;
         let record = match content {
             Content::Absent => None,
             Content::Unknown => return None,
@@ -372,9 +363,6 @@ impl AgedGets {
 
     /// Takes the answer of a plain get that stood in for one of these, and gives any other back.
     pub fn take_plain(&mut self, env: &mut Env, ticket: Ticket, answer: Answer) -> Option<Answer> {
-        if env.cx.ring_clock.hearsay_since.is_some() && answer.as_ref().is_ok_and(is_a_quorums) {
-            self.quorum_heard_at = env.cx.pace.real_now();
-        }
         let Some(StandIn { errand: tag, id, era, since }) = self.stand_ins.remove(&ticket) else {
             return Some(answer);
         };
