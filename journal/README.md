@@ -11,60 +11,66 @@ Each design: its problem, the options that were tried, and why one was chosen.
 
 - 2027-01-10 [`require-version 0.5.0` is a barrier](decisions/the-switch-is-a-barrier.md) ([superseded in part](decisions/a-switch-stops-the-nodes-that-it-shuts-out.md))
 - 2027-01-10 [`erase` knows who is away](decisions/erase-knows-who-is-away.md) ([superseded in part](decisions/erase-forgets-only-on-proof.md))
-- 2027-01-10 [`erase` forgets a node only on proof](decisions/erase-forgets-only-on-proof.md)
+- 2027-01-10 [`erase` forgets a node only on proof](decisions/erase-forgets-only-on-proof.md) ([superseded](bugs/erase-forgot-a-holder-with-its-neighbours.md))
 - 2027-01-10 [Word of a recovery has a mandate](decisions/word-of-a-recovery-has-a-mandate.md)
 - 2027-01-10 [What one node can change](decisions/what-one-node-can-change.md)
 - 2027-01-10 [What one liar, or one edited disk, is left with](decisions/what-one-liar-is-left-with.md)
 - 2027-01-10 [What 20,000 processes asked for](decisions/what-20000-processes-asked-for.md)
-- 2027-01-10 [Two equal pauses, measured](decisions/two-equal-pauses-measured.md)
+- 2027-01-10 [Two equal pauses, measured](decisions/two-equal-pauses-measured.md) ([superseded](bugs/a-stop-hid-one-of-two-pauses.md))
 - 2027-01-10 [The way of a request](decisions/the-way-of-a-request.md) ([superseded in part](decisions/the-protocols-thread-only-looks-packets-over.md))
 - 2027-01-10 [The protocol's thread only looks a lane's packets over](decisions/the-protocols-thread-only-looks-packets-over.md)
 - 2027-01-10 [The log can't judge between two keys](decisions/the-log-cannot-judge-its-own-keys.md)
 - 2027-01-10 [The heir settles a write](decisions/the-heir-settles-a-write.md)
 - 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
-- 2027-01-10 [Sums that fellows can check](decisions/sums-that-fellows-can-check.md)
+- 2027-01-10 [Sums that fellows can check](decisions/sums-that-fellows-can-check.md) ([superseded](decisions/refusing-a-lone-state.md))
 - 2027-01-10 [Silence clears no node that has lost time](decisions/silence-clears-no-lost-time.md)
 - 2027-01-10 [Seats for far readers](decisions/seats-for-far-readers.md)
 - 2027-01-10 [Scans take turns](decisions/scans-take-turns.md)
 - 2027-01-10 [Replaced values go beside the changes](decisions/replaced-values-go-beside-the-changes.md)
+- 2027-01-10 [Refusing a lone state](decisions/refusing-a-lone-state.md)
 - 2027-01-10 [Reads wait for a full line, and reports don't](decisions/reads-wait-for-a-full-line.md)
-- 2027-01-10 [Only the larger side recovers unasked](decisions/only-the-larger-side-recovers.md)
+- 2027-01-10 [Only the larger side recovers unasked](decisions/only-the-larger-side-recovers.md) ([superseded](decisions/a-recovery-needs-word-of-who-is-gone.md))
 - 2027-01-10 [One member's answer proves nothing](decisions/one-members-answer-proves-nothing.md)
 - 2027-01-10 [One disk's word is not enough](decisions/one-disks-word-is-not-enough.md)
 - 2027-01-10 [Old values are wiped in place, unless a merge writes less](decisions/wiping-in-place.md)
 - 2027-01-10 [No relay to a node that answers](decisions/no-relay-to-a-node-that-answers.md)
-- 2027-01-10 [No lease keeps promise 9](decisions/no-lease-keeps-promise-9.md)
+- 2027-01-10 [No lease keeps promise 9](decisions/no-lease-keeps-promise-9.md) ([superseded](decisions/a-recovery-needs-word-of-who-is-gone.md))
 - 2027-01-10 [Missed orders are passed on](decisions/missed-orders-are-passed-on.md) ([superseded in part](bugs/orders-and-graves-removed-last-copies.md))
 - 2027-01-10 [Gets that allow an age](decisions/gets-that-allow-an-age.md)
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
 - 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md) ([superseded](decisions/word-of-a-recovery-has-a-mandate.md))
+- 2027-01-10 [Earlier runs count where they were offered a seat](decisions/earlier-runs-count-where-they-were-offered.md)
 - 2027-01-10 [Cheaper rows: long imports, short exports and the cache](decisions/cheaper-rows.md)
 - 2027-01-10 [CI upgrades from two releases](decisions/ci-upgrades-from-two-releases.md)
 - 2027-01-10 [CI runs its tests side by side](decisions/ci-side-by-side.md)
 - 2027-01-10 [Bundles add no rule](decisions/bundles.md)
 - 2027-01-10 [An orderer knows its own writes](decisions/an-orderer-knows-its-own-writes.md) ([superseded](decisions/sums-that-fellows-can-check.md))
+- 2027-01-10 [An old write replaces no newer one](decisions/an-old-write-replaces-no-newer-one.md)
 - 2027-01-10 [An import sorts piles of its input](decisions/an-import-sorts-piles.md)
 - 2027-01-10 [An erasure asks every node, and removes only what counts for nothing](decisions/an-erasure-asks-every-node.md) ([superseded in part](decisions/erase-knows-who-is-away.md))
 - 2027-01-10 [An earlier damaged store goes once the ring has its records](decisions/an-earlier-damaged-store-goes-on-proof.md)
 - 2027-01-10 [An archive's lines carry their own sums](decisions/archive-lines-carry-their-sums.md)
-- 2027-01-10 [A write loses the time for which its node was unchecked](decisions/a-write-loses-its-unchecked-time.md)
+- 2027-01-10 [A write loses the time for which its node was unchecked](decisions/a-write-loses-its-unchecked-time.md) ([superseded](bugs/a-stop-hid-one-of-two-pauses.md))
 - 2027-01-10 [A write is refused if most of its members were strangers](decisions/strangers-are-refused.md)
 - 2027-01-10 [A switch stops the nodes that it shuts out](decisions/a-switch-stops-the-nodes-that-it-shuts-out.md)
 - 2027-01-10 [A span moves before it is split](decisions/a-span-moves-before-it-is-split.md)
 - 2027-01-10 [A run is first compared by hash](decisions/a-run-is-first-compared-by-hash.md)
-- 2027-01-10 [A roster needs a second word](decisions/a-roster-needs-a-second-word.md)
+- 2027-01-10 [A roster needs a second word](decisions/a-roster-needs-a-second-word.md) ([superseded in part](decisions/a-chosen-roster-is-attested.md))
 - 2027-01-10 [A ring declares that it has grown](decisions/a-ring-declares-that-it-has-grown.md)
 - 2027-01-10 [A revoked invitation has a roll](decisions/a-revoked-invitation-has-a-roll.md)
 - 2027-01-10 [A restarted orderer goes last](decisions/a-restarted-orderer-goes-last.md)
 - 2027-01-10 [A region's cut leaves more time for requests](decisions/a-cut-leaves-time-for-requests.md)
 - 2027-01-10 [A recovery reads caches](decisions/a-recovery-reads-caches.md) ([superseded in part](decisions/only-the-larger-side-recovers.md))
+- 2027-01-10 [A recovery needs word of who is gone](decisions/a-recovery-needs-word-of-who-is-gone.md)
 - 2027-01-10 [A recovery doubts a discredited disk](decisions/a-recovery-doubts-a-discredited-disk.md)
-- 2027-01-10 [A member's steps back count against writes](decisions/a-members-retreats-count.md)
+- 2027-01-10 [A member's steps back count against writes](decisions/a-members-retreats-count.md) ([superseded](decisions/an-old-write-replaces-no-newer-one.md))
 - 2027-01-10 [A manual for a newcomer](decisions/a-manual-for-a-newcomer.md)
 - 2027-01-10 [A lease would stop old members](decisions/a-lease-would-stop-old-members.md) ([superseded](decisions/no-lease-keeps-promise-9.md))
 - 2027-01-10 [A get watches its record arrive](decisions/a-get-watches-its-record-arrive.md) ([superseded in part](bugs/one-slow-member-failed-long-gets.md))
 - 2027-01-10 [A flood is no slow line](decisions/a-flood-is-no-slow-line.md)
+- 2027-01-10 [A chosen roster is attested](decisions/a-chosen-roster-is-attested.md)
 - 2027-01-10 [A busy gateway is its own hub](decisions/a-busy-gateway-is-its-own-hub.md)
+- 2027-01-10 [A bundle is admitted range by range](decisions/a-bundle-is-admitted-range-by-range.md)
 - 2027-01-10 [A bare quorum is mended at once](decisions/a-bare-quorum-is-mended-at-once.md)
 - 2027-01-10 [A backup through an outage](decisions/a-backup-through-an-outage.md)
 - 2027-01-09 [Which rows a stray line break costs](decisions/which-rows-a-stray-line-break-costs.md)
@@ -182,14 +188,17 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-10 [What 0.5.0 has left open](figures/what-0.5.0-has-left-open.md)
 - 2027-01-10 [The tests of erasing and of the commands, without their fixes](figures/tests-of-erasing-without-their-fixes.md)
 - 2027-01-10 [The rig's threads were not the gateway's trouble](figures/the-rigs-threads-were-not-the-gateways-trouble.md)
+- 2027-01-10 [The judges of 0.5.0, tightened](figures/the-judges-of-0.5.0-tightened.md)
 - 2027-01-10 [The independent cases, and upgrades to 0.5.0](figures/cases-and-upgrades-of-0.5.0.md)
 - 2027-01-10 [The figures of 0.5.0](figures/figures-of-0.5.0.md)
-- 2027-01-10 [Seeds that fail in 0.5.0](figures/seeds-that-fail-in-0.5.0.md)
+- 2027-01-10 [Seeds that fail in 0.5.1](figures/seeds-that-fail-in-0.5.1.md)
+- 2027-01-10 [Seeds that fail in 0.5.0](figures/seeds-that-fail-in-0.5.0.md) ([superseded in part](figures/seeds-that-fail-in-0.5.1.md))
 - 2027-01-10 [Second readings of the tests that changed for 0.5.1](figures/second-readings-of-changed-tests.md)
 - 2027-01-10 [Scenarios that fail CI by chance](figures/scenarios-that-fail-ci-by-chance.md)
 - 2027-01-10 [Requests beside faults in 0.5.0](figures/steady-in-0.5.0.md)
 - 2027-01-10 [Independent tests of the speed changes](figures/independent-tests-of-the-speed-changes.md)
 - 2027-01-10 [Independent tests of 0.5.0 and of the first mends for 0.5.1](figures/independent-tests-of-the-first-mends.md)
+- 2027-01-10 [Independent tests after the changes for speed](figures/independent-tests-of-the-second-mends.md)
 - 2027-01-10 [An independent test of edited rosters, and of the limits](figures/an-independent-test-of-edited-rosters.md)
 - 2027-01-10 [An independent test of 0.5.0](figures/an-independent-test-of-0.5.0.md)
 - 2027-01-10 [An independent test of 0.5.0's first fixes](figures/an-independent-test-of-0.5.0s-first-fixes.md)
@@ -248,14 +257,18 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [`revert` covered only its archive's prefix, and did not say so](bugs/revert-hid-its-prefix.md)
 - 2027-01-10 [`revert` counted an age by the operator's clock](bugs/revert-went-by-the-operators-clock.md)
 - 2027-01-10 [`revert` could not put back an edit that was replaced at once](bugs/revert-lost-a-quickly-replaced-value.md)
+- 2027-01-10 [`recover` replaced a range that was served behind a cut](bugs/recover-replaced-a-range-that-was-served.md)
 - 2027-01-10 [`erase` spent the reserve](bugs/erase-spent-the-reserve.md)
 - 2027-01-10 [`erase` guessed who may have a value](bugs/erase-guessed-who-may-have-a-value.md)
 - 2027-01-10 [`erase` forgot three kinds of holder](bugs/erase-forgot-three-kinds-of-holder.md)
+- 2027-01-10 [`erase` forgot a holder with its neighbours' disks](bugs/erase-forgot-a-holder-with-its-neighbours.md)
 - 2027-01-10 [`delete_many` deleted the key of a `Put`](bugs/delete-many-deleted-a-put.md)
 - 2027-01-10 [`delete --from` used a cut export that had no marks](bugs/a-cut-list-with-no-marks-deleted-keys.md)
 - 2027-01-10 [`delete --from` took a cut export for whole](bugs/delete-took-a-cut-export.md)
 - 2027-01-10 [`check` blamed the disk for any closed node](bugs/check-blamed-the-disk-for-any-closed-node.md)
 - 2027-01-10 [`--doubtful keep` did not serve the keys that it had named](bugs/keep-served-no-undated-cache.md) ([superseded in part](bugs/a-stale-cache-beat-a-newer-member.md))
+- 2027-01-10 [Writes chased a range that was growing](bugs/writes-chased-a-growing-range.md)
+- 2027-01-10 [What an odd node found](bugs/what-an-odd-node-found.md)
 - 2027-01-10 [Valid files were doubted, and odd keys were not](bugs/valid-files-were-doubted-and-odd-keys-were-not.md)
 - 2027-01-10 [Two slow members passed for a full line, and a lone one for none](bugs/two-slow-members-passed-for-a-full-line.md)
 - 2027-01-10 [Two erasures at once emptied a file of the archive](bugs/two-erasures-emptied-an-archive.md)
@@ -267,21 +280,27 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [The apt source blocked every package from its host](bugs/the-apt-source-blocked-its-hosts-packages.md)
 - 2027-01-10 [The Python client timed out on a sound node's page](bugs/python-timed-out-a-sound-page.md)
 - 2027-01-10 [The Python client gave up on a batch that was being worked through](bugs/python-gave-up-on-a-working-batch.md)
+- 2027-01-10 [Swaps that failed took the room for old values](bugs/failed-swaps-took-the-room-for-old-values.md)
 - 2027-01-10 [Slow clocks outvoted the right one, and a write began late](bugs/slow-clocks-let-a-write-begin-late.md)
+- 2027-01-10 [Short replies waited unchecked for a slow client](bugs/short-replies-waited-unchecked.md)
 - 2027-01-10 [Seven founders drowned in their own misgivings](bugs/seven-founders-drowned.md) ([superseded in part](bugs/a-burst-of-joins-flooded-the-founders.md))
 - 2027-01-10 [Set-aside records outlived their deletion](bugs/set-aside-records-outlived-their-deletion.md) ([superseded](bugs/orders-and-graves-removed-last-copies.md))
 - 2027-01-10 [Reports that misled after losses](bugs/reports-that-misled-after-losses.md)
 - 2027-01-10 [Questions kept a starved host dead](bugs/questions-kept-a-starved-host-dead.md)
 - 2027-01-10 [Python's calls returned to a frozen node](bugs/python-calls-returned-to-a-frozen-node.md)
+- 2027-01-10 [Pages were paced by the upload cap, and not by the line](bugs/pages-were-paced-by-the-cap-alone.md)
 - 2027-01-10 [Orders and graves removed last copies](bugs/orders-and-graves-removed-last-copies.md)
 - 2027-01-10 [One row stopped the ring](bugs/one-row-stopped-the-ring.md)
 - 2027-01-10 [One row blanked all its node's fellows](bugs/one-row-blanked-its-fellows.md)
 - 2027-01-10 [One part replaced another's backup](bugs/one-part-replaced-another.md)
 - 2027-01-10 [One member's slow uplink failed long gets, and the gateway's line was blamed](bugs/one-slow-member-failed-long-gets.md) ([superseded in part](bugs/two-slow-members-passed-for-a-full-line.md))
 - 2027-01-10 [One member's numbers became its range's](bugs/one-members-numbers-became-its-ranges.md)
+- 2027-01-10 [One lost range kept a disk old in all the others](bugs/one-lost-range-kept-a-disk-old-in-all.md)
 - 2027-01-10 [One get had its long value sent up to six times](bugs/a-long-get-was-sent-six-times.md)
 - 2027-01-10 [One empty set had its whole batch refused](bugs/an-empty-set-refused-its-batch.md)
+- 2027-01-10 [One client's short timeout failed other clients' gets](bugs/a-short-timeout-failed-other-gets.md)
 - 2027-01-10 [Older nodes that a roll left out served old records](bugs/off-roll-nodes-served-old-records.md)
+- 2027-01-10 [Old heartbeats passed for new ones](bugs/old-beats-passed-for-new.md)
 - 2027-01-10 [Nodes that were shut out served old records](bugs/shut-out-nodes-served-old-records.md)
 - 2027-01-10 [Nodes of 0.5.0 missed a span that waited to be split](bugs/old-nodes-missed-a-span-that-waited.md)
 - 2027-01-10 [Newcomers asked newcomers for notes](bugs/newcomers-asked-newcomers-for-notes.md)
@@ -289,31 +308,39 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Links were taken for the files that they lead to](bugs/links-were-taken-for-their-files.md)
 - 2027-01-10 [Known issues that had no test](bugs/known-issues-that-had-no-test.md)
 - 2027-01-10 [Hashing a range held requests up](bugs/hashing-a-range-held-requests-up.md)
+- 2027-01-10 [HTTP readers of one large set took no turns](bugs/http-readers-of-a-set-took-no-turns.md)
 - 2027-01-10 [Growth was declared too soon](bugs/growth-was-declared-too-soon.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
 - 2027-01-10 [Five tests with real processes that failed by chance](bugs/five-tests-that-failed-by-chance.md)
 - 2027-01-10 [Erasures beside leaves and reverts](bugs/erasures-beside-leaves-and-reverts.md) ([superseded in part](decisions/erase-forgets-only-on-proof.md))
 - 2027-01-10 [Edited notes outlived their row](bugs/edited-notes-outlived-their-row.md)
+- 2027-01-10 [Each new orderer prolonged `cannot_tell`](bugs/new-orderers-prolonged-cannot-tell.md)
+- 2027-01-10 [Connections that moved were closed as hoarders](bugs/moving-connections-were-closed-as-hoarders.md)
+- 2027-01-10 [Bundles skipped four gates of a lone write](bugs/bundles-skipped-four-gates.md)
 - 2027-01-10 [Bulk work stuck in a large ring](bugs/bulk-work-stuck-in-a-large-ring.md)
 - 2027-01-10 [Behind a balancer of many nodes, Python's writes failed](bugs/a-balancer-of-many-failed-python-writes.md)
 - 2027-01-10 [Bad memory discredited a sound disk](bugs/bad-memory-discredited-a-sound-disk.md)
 - 2027-01-10 [Any peer could order a recovery](bugs/any-peer-could-order-a-recovery.md)
 - 2027-01-10 [An overtaken get stopped its connection](bugs/an-overtaken-get-stopped-its-connection.md)
 - 2027-01-10 [An overloaded gateway kept too much](bugs/an-overloaded-gateway-kept-too-much.md)
+- 2027-01-10 [An intact recovery undid one that it had never heard of](bugs/an-intact-recovery-undid-another.md)
 - 2027-01-10 [An import kept feeding a node that was cut off](bugs/an-import-fed-a-cut-off-node.md)
 - 2027-01-10 [An export with no manifest lost its middle unnoticed](bugs/an-export-lost-its-middle.md)
 - 2027-01-10 [An export that differed among puppets](bugs/an-export-that-differed-among-puppets.md)
 - 2027-01-10 [An erased value was still on its way](bugs/an-erased-value-was-still-on-its-way.md)
 - 2027-01-10 [An empty repair waited for the upload cap](bugs/an-empty-repair-waited-for-the-cap.md)
-- 2027-01-10 [An answer waited unchecked](bugs/an-answer-waited-unchecked.md)
+- 2027-01-10 [An answer waited unchecked](bugs/an-answer-waited-unchecked.md) ([superseded](bugs/short-replies-waited-unchecked.md))
 - 2027-01-10 [After a power cut, members passed for gateways](bugs/members-passed-for-gateways.md)
 - 2027-01-10 [After a power cut, a clock that had stood still dated every write](bugs/a-stopped-clock-dated-writes.md)
 - 2027-01-10 [After a cut, a node was asked the time a second late](bugs/a-node-was-asked-the-time-a-second-late.md)
+- 2027-01-10 [Abandoned parcels filled a node](bugs/abandoned-parcels-filled-a-node.md)
 - 2027-01-10 [A write met stop after stop while nodes restarted in turn](bugs/a-write-met-stop-after-stop.md)
 - 2027-01-10 [A woken node gave a get more age than it allowed](bugs/a-woken-node-gave-too-old.md)
 - 2027-01-10 [A withdrawn token spoke for both copies of a write](bugs/a-withdrawn-token-spoke-for-both-copies.md)
 - 2027-01-10 [A withdrawn release was still installed](bugs/a-withdrawn-release-was-installed.md)
 - 2027-01-10 [A value that no line could carry was told to try again](bugs/a-slow-line-was-told-to-try-again.md)
+- 2027-01-10 [A stop hid one of two equal pauses](bugs/a-stop-hid-one-of-two-pauses.md)
+- 2027-01-10 [A stale flow displaced a new one](bugs/a-stale-flow-displaced-a-new-one.md)
 - 2027-01-10 [A stale cache beat a newer member](bugs/a-stale-cache-beat-a-newer-member.md)
 - 2027-01-10 [A slow upload by the Python client never ended](bugs/a-slow-python-upload-never-ended.md)
 - 2027-01-10 [A slow clock dated writes](bugs/a-slow-clock-dated-writes.md)
@@ -324,16 +351,26 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A rewritten input, a cut archive file, and a clock that was set ahead](bugs/three-leads-in-files-and-clocks.md)
 - 2027-01-10 [A resumed import undid an edit with a key's later line](bugs/a-later-line-undid-an-edit.md)
 - 2027-01-10 [A restarted member's report lost the write that it had](bugs/a-forks-report-lost-the-write.md)
+- 2027-01-10 [A restart behind a full modem stopped the ring's writes](bugs/a-full-modem-broke-the-time.md)
 - 2027-01-10 [A repeated delete had another version](bugs/a-repeated-delete-had-another-version.md)
 - 2027-01-10 [A recovery's listing spun for ever on a cold disk](bugs/a-cold-listing-spun.md)
 - 2027-01-10 [A recovery started a range empty beside its cached records](bugs/a-recovery-ignored-caches.md)
+- 2027-01-10 [A range with five of seven members up waited for good](bugs/a-roster-waited-for-a-second-word.md)
 - 2027-01-10 [A range that the ring had outgrown looked served](bugs/an-outgrown-range-looked-served.md)
 - 2027-01-10 [A range moved onto paused nodes, and a write began late](bugs/a-range-moved-onto-paused-nodes.md)
 - 2027-01-10 [A raised round undid a put](bugs/a-raised-round-undid-a-put.md)
 - 2027-01-10 [A proxy added an age past the checksum](bugs/a-proxy-added-an-age.md)
+- 2027-01-10 [A node was ready before it had caught up](bugs/a-node-was-ready-before-it-had-caught-up.md)
+- 2027-01-10 [A node that was off for long kept ended ranges](bugs/a-returning-node-kept-ended-ranges.md)
+- 2027-01-10 [A node that started took a thawed member's time](bugs/a-starter-took-a-thawed-members-time.md)
 - 2027-01-10 [A node behind a cut could recover the whole ring](bugs/a-sliver-could-recover-the-ring.md) ([superseded in part](decisions/only-the-larger-side-recovers.md))
 - 2027-01-10 [A newcomer was ready too soon, and a first setting landed ahead](bugs/a-newcomer-was-ready-too-soon.md)
+- 2027-01-10 [A newcomer waited so long for lost pulls that it went on with half a table](bugs/a-newcomer-gave-up-on-its-first-table.md)
+- 2027-01-10 [A newcomer found its own port taken](bugs/a-newcomer-found-its-own-port-taken.md)
+- 2027-01-10 [A newcomer forgot the run that a seal named](bugs/a-newcomer-forgot-its-seated-run.md)
+- 2027-01-10 [A new replica could not answer in an outage](bugs/a-new-replica-could-not-answer-in-an-outage.md)
 - 2027-01-10 [A new key hid a recovery from its old members](bugs/a-new-key-hid-a-recovery.md)
+- 2027-01-10 [A mistimed suspend passed for lost time](bugs/a-mistimed-suspend-passed-for-lost-time.md)
 - 2027-01-10 [A long timeout stopped the Python client's writes](bugs/a-long-timeout-stopped-python-writes.md)
 - 2027-01-10 [A long `SET` through a home uplink is sent twice, and then refused](bugs/a-long-set-is-sent-twice.md)
 - 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md) ([superseded](bugs/a-slow-line-was-told-to-try-again.md))
@@ -343,15 +380,22 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A leaver took a far range's last copy](bugs/a-leaver-took-a-far-ranges-last-copy.md)
 - 2027-01-10 [A leaver dropped its copy beside a silent newcomer](bugs/a-leaver-went-beside-a-silent-newcomer.md)
 - 2027-01-10 [A later timeline passed for lost time](bugs/a-later-timeline-passed-for-lost-time.md)
+- 2027-01-10 [A go-between cast any node's vote](bugs/a-go-between-cast-any-nodes-vote.md)
+- 2027-01-10 [A gateway took its time from a clock that was not set](bugs/a-gateway-took-an-unset-time.md)
+- 2027-01-10 [A gateway restarted at each step of its wall clock](bugs/a-gateway-had-nobody-to-vouch.md)
 - 2027-01-10 [A flipped bit in an archive passed for the value, and a blank line shut the archive](bugs/a-flipped-bit-in-an-archive.md)
 - 2027-01-10 [A fast clock passed for a queue](bugs/a-fast-clock-passed-for-a-queue.md)
 - 2027-01-10 [A failed spill shifted a pile's places](bugs/a-failed-spill-shifted-a-pile.md)
-- 2027-01-10 [A cut-off third could recover, and so could an old node's walk](bugs/a-cut-off-third-could-recover.md)
+- 2027-01-10 [A detour outlasted its cut](bugs/a-detour-outlasted-its-cut.md)
+- 2027-01-10 [A dead node's range never merged beside a full node](bugs/a-full-node-blocked-a-merge.md)
+- 2027-01-10 [A cut-off third could recover, and so could an old node's walk](bugs/a-cut-off-third-could-recover.md) ([superseded](decisions/a-recovery-needs-word-of-who-is-gone.md))
 - 2027-01-10 [A cursor with no era missed a restore](bugs/a-cursor-with-no-era-missed-a-restore.md)
 - 2027-01-10 [A copy of a write left after the write had ended](bugs/a-copy-left-after-its-write-had-ended.md)
+- 2027-01-10 [A busy disk dropped the digest of a repair](bugs/a-busy-disk-dropped-a-repairs-digest.md)
 - 2027-01-10 [A burst of joins flooded the founders](bugs/a-burst-of-joins-flooded-the-founders.md)
 - 2027-01-10 [A broken retry spoke for the first try](bugs/a-broken-retry-spoke-for-the-first-try.md)
 - 2027-01-10 [A break voided fresh writes](bugs/a-break-voided-fresh-writes.md)
+- 2027-01-10 [A bid waited for a promise that it had dropped](bugs/a-bid-waited-for-a-promise-that-it-had-dropped.md)
 - 2027-01-10 [A batch's write that was in doubt was called refused](bugs/a-batch-in-doubt-was-called-refused.md)
 - 2027-01-09 [`set-aside` printed one key's oldest value last](bugs/set-aside-put-an-old-value-last.md)
 - 2027-01-09 [`revert` undid edits that found their work done](bugs/revert-undid-edits-that-found-their-work-done.md)
@@ -657,7 +701,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-07 [Where the docs disagreed](bugs/where-the-docs-disagreed.md)
 - 2027-01-07 [What a repeated nonce let an outsider forge](bugs/repeated-nonces-of-version-1.md)
 - 2027-01-07 [Two quiet nights broke a chain, or put changes on the wrong base](bugs/quiet-nights-share-a-name.md)
-- 2027-01-07 [Two disks that went back one after the other revived an ended roster](bugs/two-old-disks-in-turn.md)
+- 2027-01-07 [Two disks that went back one after the other revived an ended roster](bugs/two-old-disks-in-turn.md) ([superseded](bugs/one-lost-range-kept-a-disk-old-in-all.md))
 - 2027-01-07 [Tombstones stopped a takeover](bugs/tombstones-stopped-a-takeover.md)
 - 2027-01-07 [Tokens that were withdrawn from their file still worked](bugs/withdrawn-tokens-still-worked.md)
 - 2027-01-07 [The wrong one of a host's two members was dropped](bugs/the-wrong-member-of-a-host-was-dropped.md)
@@ -677,7 +721,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-07 [Resumed changes undid an edit](bugs/resumed-changes-undid-an-edit.md)
 - 2027-01-07 [Restoring the same backups twice hid that they were old](bugs/a-second-restore-went-unnoticed.md)
 - 2027-01-07 [Redis clients send writes again](bugs/redis-clients-resend.md)
-- 2027-01-07 [Ranges that still stop though a quorum is there](bugs/ranges-that-still-stop.md)
+- 2027-01-07 [Ranges that still stop though a quorum is there](bugs/ranges-that-still-stop.md) ([superseded in part](decisions/earlier-runs-count-where-they-were-offered.md))
 - 2027-01-07 [Parts of a request went unread, and changed its meaning](bugs/unread-parts-of-a-request.md)
 - 2027-01-07 [Owners began writes in the last second of their time](bugs/begun-in-the-last-second.md)
 - 2027-01-07 [One window of writes suited no line](bugs/pipeline-of-images-is-refused.md)
