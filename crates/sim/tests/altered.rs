@@ -176,7 +176,7 @@ fn spans_to_hash_at_once(round_trip: Micros) -> Checked<[usize; 2]> {
     let count = |ring: &mut Ring| {
         let span = |message: &Message| match message {
             Message::Member(ToMember::Survey { order, list: true, .. }) => Some(order.span.first),
-            Message::Member(ToMember::Sweep(Sweep { order, contents: Contents::Hash(_), .. })) => {
+            Message::Member(ToMember::Sweep(Sweep { order, contents: Contents::Hash(..), .. })) => {
                 Some(order.span.first)
             }
             _ => None,

@@ -20,6 +20,8 @@ use crate::journal::PAGE;
 use crate::{Error, Reserve, Result};
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
+/// A hard disk reads so much in the time of a seek, and a memory card in a tenth of a second.
+const READ_AHEAD_LEN: u64 = 1 << 20;
 const DESCRIPTOR_POLL: Duration = Duration::from_millis(20);
 
 /// Whether a read may wait for the device.
@@ -28,6 +30,8 @@ pub enum Patience {
     Full,
     /// As `Full`, and the same read with no patience then succeeds for a while.
     Fetching,
+    /// As `Fetching`, for a pass over many rows. The file is read ahead in long stretches, so that a disk seldom seeks.
+    Streaming,
     /// Bytes that are not known to be in memory give [`ErrorKind::WouldBlock`].
     None,
 }
@@ -204,6 +208,16 @@ struct DiskFile {
     fetched: Arc<Fetched>,
 }
 
+impl DiskFile {
+    /// The whole stretches that have these bytes. It is only a hint.
+    fn read_ahead(&self, offset: u64, len: usize) {
+        let first = offset - offset % READ_AHEAD_LEN;
+        for at in (first..offset + len as u64).step_by(READ_AHEAD_LEN as usize) {
+            _ = rustix::fs::fadvise(&self.file, at, NonZeroU64::new(READ_AHEAD_LEN), Advice::WillNeed);
+        }
+    }
+}
+
 impl File for DiskFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
@@ -223,7 +237,10 @@ impl File for DiskFile {
                     self.fetched.read(stretch, into).ok_or(ErrorKind::WouldBlock)?;
                 }
             }
-            Patience::Fetching => {
+            Patience::Fetching | Patience::Streaming => {
+                if patience == Patience::Streaming {
+                    self.read_ahead(offset, into.len());
+                }
                 self.file.read_exact_at(into, offset)?;
                 self.fetched.keep(stretch, (*into).into());
             }

@@ -6,12 +6,13 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use super::Replica;
-use super::disk::Disk;
+use super::comparisons::{Comparisons, reads_in_turn, warm_comparison};
+use super::env::Env;
 use crate::context::Context;
 use crate::replica::transfer::pages::READ_LEN_MAX;
 use crate::ring::Overlay;
 use crate::types::{Fetch, Id, Sender, Span, Time, codec};
-use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOrderer, ToRecovery, ToTransfer};
+use crate::wire::{Command, Message, ToMember, ToOrderer, ToRecovery, ToTransfer};
 
 const WAITING_MAX: usize = 1024;
 const WAITING_LEN_MAX: usize = 8 << 20;
@@ -26,6 +27,9 @@ pub(super) struct Cold {
     len: usize,
     /// The wait of the message that is being handled again.
     resumed: Option<Wait>,
+    comparisons: Comparisons,
+    /// Whether the message that is being handled comes from those.
+    has_had_turn: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -43,17 +47,16 @@ struct Waiting {
 
 impl Cold {
     /// Gives a message back, unless it must wait for the disk. With no room, another node's is as good as lost.
-    pub fn defer(
-        &mut self,
-        cx: &Context,
-        disk: &mut Disk,
-        from: &Sender,
-        message: Message,
-    ) -> Option<Message> {
-        let wait = self.resumed.unwrap_or(Wait { until: cx.now + cx.config.deadline, has_fetched: false });
-        if warm_up(disk, &message, wait.has_fetched).is_some() {
+    pub fn defer(&mut self, env: &mut Env, from: &Sender, message: Message) -> Option<Message> {
+        if !std::mem::take(&mut self.has_had_turn) && reads_in_turn(env, &message) {
+            return self.comparisons.defer(env, from, message);
+        }
+        let until = env.cx.now + env.cx.config.deadline;
+        let wait = self.resumed.unwrap_or(Wait { until, has_fetched: false });
+        if warm_up(env, &message, wait.has_fetched).is_some() {
             return Some(message);
         }
+        let Env { cx, disk, .. } = env;
         let has_room = self.count < WAITING_MAX && self.len < WAITING_LEN_MAX;
         if cx.now < wait.until && (has_room || from.contact.key == cx.me.contact.key) {
             let len = codec::encoded_len(&message);
@@ -84,6 +87,15 @@ impl Cold {
 }
 
 impl Replica {
+    /// Call it at each tick.
+    pub(super) fn answer_in_turn(&mut self, cx: &mut Context, ring: &mut Overlay) {
+        while let Some((from, message)) = self.cold.comparisons.pop(&mut self.holdings.env(cx, ring)) {
+            self.cold.has_had_turn = true;
+            self.hand_to_role(cx, ring, &from, message);
+            self.cold.has_had_turn = false;
+        }
+    }
+
     pub fn handle_fetched(&mut self, cx: &mut Context, ring: &mut Overlay, fetch: Fetch) {
         self.holdings.disk.note_fetched(fetch);
         let mut due = self.cold.for_fetch.remove(&fetch.span.first).unwrap_or_default().into_iter();
@@ -100,7 +112,8 @@ impl Replica {
 }
 
 /// Reads what a message will need. Its handler drops it, as if it were lost, if anything is cold after all.
-fn warm_up(disk: &mut Disk, message: &Message, has_fetched: bool) -> Option<()> {
+fn warm_up(env: &mut Env, message: &Message, has_fetched: bool) -> Option<()> {
+    let disk = &mut *env.disk;
     match message {
         Message::Member(ToMember::Read(read)) => disk.warm_cell(read.id),
         Message::Member(ToMember::Peek(peek)) => disk.warm_cell(peek.id),
@@ -108,15 +121,7 @@ fn warm_up(disk: &mut Disk, message: &Message, has_fetched: bool) -> Option<()> 
         Message::Member(ToMember::Accept(accept)) => disk.warm_cell(accept.id),
         Message::Member(ToMember::CheckNotes(stretch)) => disk.warm_cell(stretch.id),
         Message::Member(ToMember::Fetch { order, .. }) => disk.warm_cell(order.span.first),
-        Message::Member(ToMember::Sweep(Sweep { order, contents, .. })) => match contents {
-            Contents::Digest(_) => disk.summary(order.span).map(drop),
-            Contents::Records { .. } => disk.records(order.span).map(drop),
-            Contents::Hash(_) => disk.summary(order.span).and_then(|_| disk.records(order.span)).map(drop),
-        },
-        Message::Member(ToMember::Survey { order, list, .. }) => {
-            disk.summary(order.span)?;
-            if *list { disk.records(order.span).map(drop) } else { Some(()) }
-        }
+        Message::Member(ToMember::Sweep(_) | ToMember::Survey { .. }) => warm_comparison(env, message),
         // A page is read when its turn has come, and a bundle's writes wait one by one at their orderer.
         Message::Orderer(ToOrderer::Submit(submit))
             if matches!(submit.command, Command::Write(_) | Command::Get(_)) =>

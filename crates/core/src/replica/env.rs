@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::context::routes::Routes;
 use crate::replica::archive::Archive;
-use crate::replica::disk::{Barrier, Disk};
+use crate::replica::disk::{Barrier, Chore, Closed, Disk};
 use crate::replica::dropped::DroppedNotes;
 use crate::replica::lags::Lags;
 use crate::replica::line::LineJudge;
@@ -15,7 +15,7 @@ use crate::replica::rollback::old_runs::OldRuns;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
-use crate::types::{Contact, Id, Mode, Peer, Roster, Sender, Span, Time, kept};
+use crate::types::{Contact, Id, Mode, Peer, Roster, Sender, Span, Summary, Time, kept};
 use crate::wire::{Message, Reply, Route, ToOrderer};
 
 const SHORT_LISTING_MAX: usize = 32;
@@ -110,6 +110,7 @@ impl Holdings {
     /// Sends the replies that were waiting for this batch.
     pub fn note_synced(&mut self, cx: &mut Context) {
         self.disk.note_synced();
+        self.disk.gate().end_sync(cx.now).into_iter().for_each(|at| _ = cx.wake_after(at - cx.now));
         for (_, to, message, since) in
             self.withheld.extract_if(.., |(barrier, ..)| self.disk.is_synced(*barrier))
         {
@@ -169,6 +170,32 @@ impl Env<'_> {
             }
         } else {
             self.cx.modes.note(Mode::WithheldFull);
+        }
+    }
+
+    /// Takes a step of background work, which gives `None` while its records are fetched. So does this while it is not
+    /// that chore's turn. Ask again at each tick.
+    pub fn in_turn<T>(&mut self, chore: Chore, step: impl FnOnce(&mut Env) -> Option<T>) -> Option<T> {
+        let backlog = if self.disk.is_congested() { usize::MAX } else { self.disk.backlog() };
+        if let Err(closed) = self.disk.gate().begin_step(chore, self.cx.now, backlog) {
+            match closed {
+                Closed::ForThisTick => _ = self.cx.wake_after(Duration::ZERO),
+                Closed::Until(at) => _ = self.cx.is_due(at),
+                Closed::ForTheDevice => {}
+            }
+            return None;
+        }
+        let done = step(self);
+        let has_written = chore.writes() && self.disk.backlog() > backlog;
+        self.disk.gate().end_step(done.is_some(), has_written);
+        done
+    }
+
+    /// The first summary of a span reads the buckets at its ends.
+    pub fn summary_in_turn(&mut self, chore: Chore, span: Span) -> Option<Summary> {
+        match self.disk.is_indexed(span) {
+            true => self.disk.summary(span),
+            false => self.in_turn(chore, |env| env.disk.summary(span)),
         }
     }
 

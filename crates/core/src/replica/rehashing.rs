@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::replica::disk::Chore;
 use crate::replica::env::Env;
 use crate::types::{Id, Time, ms};
 
@@ -16,10 +17,10 @@ pub(super) struct Rehashing {
 
 impl Rehashing {
     pub fn pursue(&mut self, env: &mut Env) {
-        if !env.cx.is_due(self.step_at) || env.disk.fetches().is_saturated() {
+        if !env.cx.is_due(self.step_at) {
             return;
         }
-        let Some(last) = env.disk.rehash_from(self.next) else { return };
+        let Some(last) = env.in_turn(Chore::Rehashing, |env| env.disk.rehash_from(self.next)) else { return };
         self.next = last.next();
         let gap = if self.next == Id::MIN { env.cx.config.tuning.rehash_gap } else { STEP_GAP };
         self.step_at = env.cx.wake_after(gap);

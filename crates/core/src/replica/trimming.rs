@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
+use crate::replica::disk::Chore;
 use crate::replica::env::Env;
-use crate::types::{Id, Intake, Mode, Record, Span, Stamp, Tick, Time, ms};
+use crate::replica::names::Names;
+use crate::types::{Id, Intake, Mode, Record, Span, Stamp, Sum, Tick, Time, ms};
 
 /// In notes' lives. A member goes by its own wall clock, which may be a few minutes out.
 const REST_MIN: u32 = 5;
 const STEP_GAP: Duration = ms(50);
+
+pub(super) type Records = Vec<(Id, Stamp, Record)>;
 
 #[derive(Default)]
 pub(super) struct Trimming {
@@ -18,7 +22,8 @@ pub(super) struct Trimming {
 impl Trimming {
     /// Looks at one bucket.
     pub fn pursue(&mut self, env: &mut Env) {
-        if env.cx.now < self.step_at || env.disk.is_congested() || env.cx.me.intake == Intake::Spent {
+        // Until the store has merged, a row that is written again takes room twice.
+        if env.cx.now < self.step_at || env.cx.me.intake == Intake::Spent {
             return;
         }
         let rest = env.cx.config.trails.note_life * REST_MIN;
@@ -27,7 +32,8 @@ impl Trimming {
             (self.next, self.step_at) = (Id::MIN, env.cx.now + rest);
             return;
         };
-        if trimmed_records(env, bucket).is_none() {
+        let trim = |env: &mut Env| trimmed_records(env, bucket).and_then(|_| env.disk.write_trimmed(bucket));
+        if env.in_turn(Chore::Trimming, trim).is_none() {
             return;
         }
         self.next = bucket.last.next();
@@ -35,21 +41,59 @@ impl Trimming {
     }
 }
 
+/// The tick up to which this node trims the trails of a span.
+pub(super) fn rested_by(env: &Env, span: Span) -> Tick {
+    // The next orderer must know that the notes which have gone were old, and so chosen (rule 22).
+    let pasts = env.disk.slots.held(span).map(|(_, held)| held.ticks.unwrap_or_default().past.recent);
+    let by_the_clock = Tick::from(env.cx.mark()) - env.cx.config.trails.note_life * REST_MIN;
+    pasts.min().unwrap_or_default().min(by_the_clock)
+}
+
 /// A short span's records, once those that have rested are trimmed. Members that compare notes do this first, so that
 /// few differ only in when they were trimmed. `None` while they are fetched.
-pub(super) fn trimmed_records(env: &mut Env, span: Span) -> Option<Vec<(Id, Stamp, Record)>> {
+pub(super) fn trimmed_records(env: &mut Env, span: Span) -> Option<Records> {
+    trimmed_to(env, span, Tick::default())
+}
+
+/// The same, and also as far as an orderer has trimmed.
+fn trimmed_to(env: &mut Env, span: Span, theirs: Tick) -> Option<Records> {
     let mut records = env.disk.records(span)?;
-    let rested_by = Tick::from(env.cx.mark()) - env.cx.config.trails.note_life * REST_MIN;
-    let has_room = env.cx.me.intake != Intake::Spent;
-    for (id, _, record) in records.iter_mut().filter(|_| has_room) {
-        // The next orderer must know that the notes which have gone were old, and so chosen (rule 22).
-        let past = env.disk.slots.holding(*id).and_then(|(_, held)| Some(held.ticks?.past.recent));
-        let rested_by = past.unwrap_or_default().min(rested_by);
-        if record.trail.as_ref().is_some_and(|it| it.last_tick() <= rested_by) && record.needs_trimming() {
+    for (id, _, record) in &mut records {
+        let is_due = |last: Tick| {
+            env.disk.slots.holding(*id).is_some() && last <= theirs.max(rested_by(env, Span::point(*id)))
+        };
+        if untrimmed_since(record).is_some_and(is_due) {
             env.cx.modes.note(Mode::TrailTrimmed);
-            env.disk.drop_notes(*id)?;
+            env.disk.trim(*id);
             *record = record.without_notes();
         }
     }
     Some(records)
+}
+
+fn untrimmed_since(record: &Record) -> Option<Tick> {
+    record.trail.as_ref().filter(|_| record.needs_trimming()).map(|trail| trail.last_tick())
+}
+
+/// The names of [`trimmed_records`]. The hash of exact ones is kept, which spares the sweep that follows a reading.
+pub(super) fn names_of(env: &mut Env, span: Span, records: &Records, in_full: bool) -> Names {
+    let names = Names::of(span, records, in_full);
+    if in_full {
+        let untrimmed = records.iter().filter_map(|(.., record)| untrimmed_since(record)).min();
+        env.disk.note_hash(span, names.hash(), untrimmed);
+    }
+    names
+}
+
+/// As [`hash_of`], if that takes no reading.
+pub(super) fn known_hash(env: &Env, span: Span, theirs: Tick) -> Option<Sum> {
+    env.disk.known_hash(span, rested_by(env, span).max(theirs))
+}
+
+/// Of a short span's exact names, trimmed at least as far as an orderer has. `None` while they are fetched.
+pub(super) fn hash_of(env: &mut Env, span: Span, theirs: Tick) -> Option<Sum> {
+    known_hash(env, span, theirs).or_else(|| {
+        let records = trimmed_to(env, span, theirs)?;
+        Some(names_of(env, span, &records, true).hash())
+    })
 }

@@ -127,6 +127,8 @@ pub struct Fetch {
     pub span: Span,
     pub limit: usize,
     pub len_max: usize,
+    /// Nobody waits for it, and the rows that follow will be wanted next.
+    pub is_background: bool,
 }
 
 impl Fetch {
@@ -138,7 +140,7 @@ impl Fetch {
     }
 
     pub fn records(span: Span, limit: usize, len_max: usize) -> Fetch {
-        Fetch { table: Table::Records, span, limit, len_max }
+        Fetch { table: Table::Records, span, limit, len_max, is_background: false }
     }
 }
 

@@ -11,6 +11,7 @@ use crate::types::{Id, Record, Tick, Version};
 pub(crate) const BUCKET_LEN_MAX: u64 = 96 << 10;
 /// So many buckets are read, and compared by one sketch, at a time.
 pub(crate) const SKETCH_BUCKETS: u64 = 8;
+const READ_SKETCHES_MAX: u64 = 8;
 
 /// Stands for a set of records. Equal sets have equal summaries.
 #[derive(Clone, Copy, Default, Eq, Encode, Decode)]
@@ -101,6 +102,11 @@ impl Summary {
     /// How many buckets of `records_max` these records would fill.
     pub(crate) fn buckets(self, records_max: u64) -> u64 {
         self.count.div_ceil(records_max).max(self.bytes.div_ceil(BUCKET_LEN_MAX).min(self.count))
+    }
+
+    /// Whether a member may read them at once. That is far more than any span that is sized to be compared.
+    pub(crate) fn fits_a_read(self, records_max: u64) -> bool {
+        self.sketches(records_max) <= READ_SKETCHES_MAX
     }
 
     /// How many sketches it would take to compare them.

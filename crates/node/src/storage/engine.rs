@@ -42,11 +42,12 @@ pub fn to_core(error: Error) -> StoreError {
 
 impl Engine {
     /// Reads the rows, so that they are warm, and drops them.
-    pub fn fetch(&self, Fetch { table, span, mut limit, mut len_max }: Fetch) -> Result<()> {
+    pub fn fetch(&self, Fetch { table, span, mut limit, mut len_max, is_background }: Fetch) -> Result<()> {
         if span.first == span.last {
             return self.0.get(key(table, span.first), Patience::Fetching, |_| ()).map(drop);
         }
-        self.0.scan(keys(table, span), Patience::Fetching, |_, value| {
+        let patience = if is_background { Patience::Streaming } else { Patience::Fetching };
+        self.0.scan(keys(table, span), patience, |_, value| {
             (limit, len_max) = (limit.saturating_sub(1), len_max.saturating_sub(value.len()));
             if limit.min(len_max) > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })

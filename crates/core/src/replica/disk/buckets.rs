@@ -214,6 +214,13 @@ impl Buckets {
         }
     }
 
+    /// For a row with a long trail, which [`Buckets::note_write`] will be given as trimmed.
+    pub fn note_trimmed(&mut self, id: Id) {
+        let ((first, summary), one) = (self.holding(id), Summary { long_trails: 1, ..Summary::default() });
+        self.total = self.total.minus(one);
+        self.set(first, summary.minus(one));
+    }
+
     /// Goes on with what waited for a fetch, while that is in memory.
     pub fn note_fetched(&mut self, rows: &mut Rows, fetch @ Fetch { span, .. }: Fetch) {
         self.guard.note_fetched(rows, fetch);
@@ -360,6 +367,11 @@ impl Buckets {
         }
         // It goes to other members, who have no use for that tick.
         Some(Summary { newest: Tick::default(), ..self.rough_summary(span) })
+    }
+
+    pub fn is_cut_at(&self, at: Id) -> bool {
+        let (first, whole) = self.holding(at);
+        at == first || whole.count == 0
     }
 
     pub fn rough_summary(&self, span: Span) -> Summary {

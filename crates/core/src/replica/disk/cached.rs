@@ -46,7 +46,7 @@ impl Disk {
     ) -> Option<(Span, Vec<(Id, CachedRow)>)> {
         let (mut found, mut len, mut covered) = (Vec::new(), 0, span);
         self.rows.scan_records(
-            Fetch { table: Table::Cache, span, limit, len_max },
+            Fetch { table: Table::Cache, ..Fetch::records(span, limit, len_max) },
             |id, row: CachedRow| {
                 len += row.record.len();
                 found.push((id, row));

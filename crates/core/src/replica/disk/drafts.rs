@@ -132,7 +132,7 @@ impl Disk {
     /// A batch's worth of a span's first rows, and the part of it that they cover. `None` while they are fetched.
     pub fn first_draft_rows(&mut self, span: Span) -> Option<(Span, Vec<(Id, DraftRow)>)> {
         let (mut found, mut len, mut covered) = (Vec::new(), 0, span);
-        let fetch = Fetch { table: Table::Drafts, span, limit: STEP_ROWS, len_max: STEP_LEN };
+        let fetch = Fetch { table: Table::Drafts, ..Fetch::records(span, STEP_ROWS, STEP_LEN) };
         self.rows.scan_records(fetch, |id, row: DraftRow| {
             len += row.1.as_ref().map_or(0, Record::len);
             found.push((id, row));

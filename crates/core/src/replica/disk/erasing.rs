@@ -101,7 +101,7 @@ impl Disk {
     ) -> Option<()> {
         let (table, span) = (search.table, Span::new(search.next?, Id::MAX));
         let (mut found, mut count, mut len, mut next) = (Vec::new(), 0, 0, None);
-        let fetch = Fetch { table, span, limit: STEP_ROWS, len_max: STEP_LEN };
+        let fetch = Fetch { table, ..Fetch::records(span, STEP_ROWS, STEP_LEN) };
         self.rows.scan_records(fetch, |id, Raw(bytes)| {
             let key = key_of_row(Row { table, id }, &bytes).filter(|_| !bytes.is_empty());
             found.extend(key.filter(|key| is_doomed(table, *key)).map(|_| id));

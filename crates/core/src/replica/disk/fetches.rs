@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use super::gate::Gate;
 use crate::types::{Fetch, Id, Span};
 
 /// How many fetches the driver is given at once.
@@ -13,6 +14,7 @@ pub(crate) struct Fetches {
     under_way: BTreeSet<(Id, Id)>,
     /// The fetch that the latest cold read waits for, unless there was no room for one.
     pub awaited: Option<Span>,
+    pub gate: Gate,
 }
 
 impl Fetches {
@@ -34,7 +36,7 @@ impl Fetches {
     pub(super) fn begin(&mut self, fetch: Fetch) {
         if self.has_room() {
             self.under_way.insert((fetch.span.first, fetch.span.last));
-            self.untaken.push_back(fetch);
+            self.untaken.push_back(Fetch { is_background: self.gate.begin_fetch(), ..fetch });
             self.awaited = Some(fetch.span);
         }
     }
@@ -45,5 +47,8 @@ impl Fetches {
 
     pub(super) fn note_done(&mut self, fetch: Fetch) {
         self.under_way.remove(&(fetch.span.first, fetch.span.last));
+        if fetch.is_background {
+            self.gate.end_fetch();
+        }
     }
 }

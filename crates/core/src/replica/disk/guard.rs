@@ -60,22 +60,28 @@ impl Guard {
     /// Reads the buckets in a span that this run has not. `None` while they are fetched.
     pub fn vet(&mut self, rows: &mut Rows, span: Span) -> Option<()> {
         while let Some(first) = self.first_unread(span) {
-            let Unread { rest, mut summary } = self.unread[&first];
-            let (found, read) = scan(rows, Fetch::records(rest, STEP_RECORDS, STEP_LEN))?;
-            for (id, Printed(stored, print)) in &found {
-                summary = summary.minus(Summary::of(*id, &stored.record));
-                self.prints.set(*id, Some(*print));
-            }
-            if let Some(rest) = rest.without(read).next() {
-                self.unread.insert(first, Unread { rest, summary });
-                continue;
-            }
-            self.unread.remove(&first);
-            if (summary.count, summary.sum) != (0, 0) && kept("records-match-their-index") {
-                note_altered(rows, Span::new(first, rest.last));
-            }
+            let (found, read) = scan(rows, Fetch::records(self.unread[&first].rest, STEP_RECORDS, STEP_LEN))?;
+            self.take_in(rows, first, &found, read.last);
         }
         Some(())
+    }
+
+    /// `found` has every record of what is left of a bucket, up to `last`.
+    fn take_in(&mut self, rows: &mut Rows, first: Id, found: &Found, last: Id) {
+        let Unread { rest, mut summary } = self.unread[&first];
+        let within = &found[found.partition_point(|(id, _)| *id < rest.first)..];
+        for (id, Printed(stored, print)) in within.iter().take_while(|(id, _)| *id <= rest.last) {
+            summary = summary.minus(Summary::of(*id, &stored.record));
+            self.prints.set(*id, Some(*print));
+        }
+        if last < rest.last {
+            self.unread.insert(first, Unread { rest: Span::new(last.next(), rest.last), summary });
+            return;
+        }
+        self.unread.remove(&first);
+        if (summary.count, summary.sum) != (0, 0) && kept("records-match-their-index") {
+            note_altered(rows, Span::new(first, rest.last));
+        }
     }
 
     /// Goes on with a bucket that waited for a fetch, while that is in memory.
@@ -105,8 +111,12 @@ impl Guard {
 
     /// The records of a fetch, and the part of its span that they cover. `None` while they are fetched.
     pub fn records(&mut self, rows: &mut Rows, fetch: Fetch) -> Option<(Found, Span)> {
-        self.vet(rows, Span::point(fetch.span.first))?;
         let (mut found, read) = scan(rows, fetch)?;
+        // Only a bucket at either end may have to be read apart.
+        let within = self.unread.range(read.range()).filter(|(_, it)| it.rest.last <= read.last);
+        for first in Vec::from_iter(within.map(|(first, _)| *first)) {
+            self.take_in(rows, first, &found, read.last);
+        }
         self.vet(rows, read)?;
         let prints = found.iter().map(|(id, Printed(_, print))| (*id, *print));
         if !prints.eq(self.prints.within(read)) && kept("records-match-their-prints") {

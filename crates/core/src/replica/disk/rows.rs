@@ -12,6 +12,9 @@ use super::altered::Raw;
 use super::fetches::Fetches;
 use crate::types::{Batch, Fetch, Id, Row, Span, Store, StoreError, Table, codec};
 
+/// About what a removal takes in the store.
+const REMOVAL_LEN: usize = 32;
+
 /// Numbers the batches. What was written in one may be shown once it is synced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Barrier(u64);
@@ -128,6 +131,7 @@ impl Rows {
                 visit(id, stored)
             })
         });
+        self.fetches.gate.note_read(count, len);
         if scanned.is_none() {
             // Rows are longer than their records, and some may have been removed since. So the fetch goes further.
             let (limit, len_max) = (fetch.limit.max(2 * count), fetch.len_max.max(2 * len));
@@ -223,6 +227,7 @@ impl Rows {
     }
 
     pub fn remove(&mut self, table: Table, id: Id) {
+        self.open_len += REMOVAL_LEN;
         self.open.insert(Row { table, id }, None);
     }
 

@@ -55,7 +55,7 @@ impl Shelf {
         rows.map(|(row, value)| (row.id, value.clone()))
     }
 
-    fn fetch(&mut self, Fetch { table, span, limit, len_max }: Fetch) {
+    fn fetch(&mut self, Fetch { table, span, limit, len_max, .. }: Fetch) {
         let mut len = 0;
         for (id, value) in self.within(table, span).take(limit).collect::<Vec<_>>() {
             self.warm.push_front((id, value.len()));

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rangemap::RangeInclusiveSet;
 
 use super::party::live_draft;
+use crate::replica::disk::DISK_BACKLOG_MAX;
 use crate::replica::disk::Draft;
 use crate::replica::env::Env;
 use crate::replica::transfer::mark_as_spare;
@@ -17,8 +18,6 @@ use crate::wire::{ToMember, ToRecovery};
 const TELL_INTERVAL: Duration = ms(250);
 /// Once the agent is silent. The wait may be for a seat that is off.
 const RETELL_INTERVAL: Duration = secs(2);
-/// No more rows are moved while this much waits for the disk, since clients' writes share its syncs.
-const DISK_BACKLOG_MAX: usize = 2 << 20;
 
 /// Gives this node's seal, unless its draft has lapsed. Returns whether the draft was there.
 pub(super) fn seal(env: &mut Env, span: Span, nonce: u64) -> bool {

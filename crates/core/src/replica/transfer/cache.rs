@@ -11,7 +11,7 @@ use super::quorums::{Quorums, Step};
 use super::source::{CHUNK_LEN_MAX, chunk_records_max};
 use crate::context::pace::RealTime;
 use crate::replica::aside;
-use crate::replica::disk::{CachedRow, Meta};
+use crate::replica::disk::{CachedRow, Chore, Meta};
 use crate::replica::env::Env;
 use crate::rules::cache::Offer;
 use crate::types::{Id, Intake, Mark, Mode, Record, Span, Stamp};
@@ -111,7 +111,7 @@ impl Cache {
         spent
     }
 
-    /// Deletes a little of what must go, and returns whether it could. `None` while it is fetched.
+    /// Deletes a little of what must go, and returns whether it could. `None` until it has had its turn.
     pub fn evict(&mut self, env: &mut Env, quorums: &mut Quorums) -> Option<bool> {
         let spent = self.spent_parts(env);
         env.disk.in_step.has_spent_cache = !spent.is_empty();
@@ -130,9 +130,11 @@ impl Cache {
                 Step::Delete(part) => part,
                 Step::Done => part,
             };
-            let (covered, rows) = env.disk.first_cached(part, STEP_RECORDS, STEP_LEN)?;
-            self.forget(env, covered, rows.into_iter().map(|(id, row)| (id, Some(row))));
-            return Some(true);
+            return env.in_turn(Chore::Purging, |env| {
+                let (covered, rows) = env.disk.first_cached(part, STEP_RECORDS, STEP_LEN)?;
+                self.forget(env, covered, rows.into_iter().map(|(id, row)| (id, Some(row))));
+                Some(true)
+            });
         }
         Some(false)
     }

@@ -10,6 +10,7 @@ use super::pacer::{Lead, Pacer};
 use super::source::{CHUNK_LEN_MAX, COMPARED_MAX, QUEUE_LIFE, read_chunk};
 use super::window::Window;
 use super::{loose, packing};
+use crate::replica::disk::DISK_BACKLOG_MAX;
 use crate::replica::disk::Room;
 use crate::replica::env::Env;
 use crate::replica::member;
@@ -26,8 +27,6 @@ const JOBS_MAX: usize = 256;
 /// From all sources together.
 const ON_ORDER_MAX: usize = 8 << 20;
 const FLIGHTS_MAX: usize = 512;
-/// Nothing more is pulled while this much waits for the disk, since clients' writes share its syncs.
-const DISK_BACKLOG_MAX: usize = 2 << 20;
 /// What a source's turn at its upload cap may add to a round trip.
 const LIGHT_SLACK: Duration = ms(150);
 /// The bytes a second at which a long chunk is still waited for.

@@ -8,6 +8,7 @@ use rangemap::RangeInclusiveMap;
 use super::cache::Cache;
 use super::quorums::{Quorums, Step};
 use crate::replica::aside;
+use crate::replica::disk::Chore;
 use crate::replica::env::Env;
 use crate::rules::Slot;
 use crate::types::{Id, Intake, Notice, Span, Time, ms, secs};
@@ -69,7 +70,7 @@ impl Purge {
     ) {
         let now = env.cx.now;
         env.disk.slots.released.drain(..).for_each(|span| self.put_off(span));
-        if now < self.look_at || env.disk.is_congested() {
+        if now < self.look_at {
             return;
         }
         self.look_at = match cache.evict(env, quorums) {
@@ -93,7 +94,8 @@ impl Purge {
                 Some(Step::Wait) => {}
                 Some(Step::Delete(served)) if lacks_room_to_set_aside(env, served) => {}
                 Some(Step::Delete(served)) => {
-                    let is_done = delete_first(env, cache, served).is_some();
+                    let is_done =
+                        env.in_turn(Chore::Purging, |env| delete_first(env, cache, served)).is_some();
                     self.look_at = if is_done { env.cx.wake_after(STEP_INTERVAL) } else { now };
                     return;
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Claim;
-use crate::replica::disk::Room;
+use crate::replica::disk::{Chore, Room};
 use crate::replica::env::Env;
 use crate::replica::orderer::requests::Requests;
 use crate::rules::apply::may_purge;
@@ -72,15 +72,15 @@ impl Claim {
         let is_hurried =
             self.is_crowded_by_graves(env) && !self.lacks_room(env) && kept("crowding-graves-go-at-once");
         let (step_graves, step_gap) = if is_hurried { HURRIED_STEP } else { (STEP_GRAVES, STEP_GAP) };
-        let purging = &mut self.ticker.purging;
-        purging.step_at = env.cx.wake_after(step_gap);
+        let purging = &self.ticker.purging;
         let is_busy = purging.last_seq.is_some_and(|seq| requests.proposals.has_unchosen(self.span, seq))
-            || !env.cx.budget.has_room(Class::Request)
-            || env.disk.is_congested();
+            || !env.cx.budget.has_room(Class::Request);
         if is_busy || !self.takes_requests() {
+            self.ticker.purging.step_at = env.cx.wake_after(step_gap);
             return;
         }
-        let Some(records) = env.disk.records(bucket) else { return };
+        let Some(records) = env.in_turn(Chore::PurgingGraves, |env| env.disk.records(bucket)) else { return };
+        self.ticker.purging.step_at = env.cx.wake_after(step_gap);
         // A recovery may lose the bounds and keep the records, whose graves would then lie in the future.
         let trails = records.iter().filter_map(|(.., record)| record.trail.as_ref());
         trails.for_each(|trail| self.ticker.ticks.advance_to(trail.last_tick()));

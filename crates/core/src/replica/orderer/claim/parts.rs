@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::replica::env::Env;
-use crate::types::{Span, ms};
+use crate::types::{BUCKET_LEN_MAX, SKETCH_BUCKETS, Span, Summary, ms};
 use crate::wire::Class;
 
 /// A span that differs is compared again in up to this many parts.
@@ -11,20 +11,23 @@ const FAN_OUT: u64 = 32;
 /// So many requests of a repair may be under way even on a full line.
 const REQUESTS_MIN: usize = 4;
 const BURST_GAP: Duration = ms(30);
-/// What reading and hashing a sketch's rows takes of a node's time.
-const HASHING_TIME: Duration = ms(10);
+/// A member reads them in turn. They are so many that its syncs and a round trip leave its disk no idle time.
+pub const HASHED_SPANS_MAX: usize = 32;
+/// For a span that fills a sketch.
+const SKETCH_TIME: Duration = ms(1_000);
 
 pub fn parts_of(span: Span, count: u64) -> Vec<Span> {
     span.divide(count.min(FAN_OUT).next_power_of_two())
 }
 
-/// Rule 25 has every row of a range hashed. Requests wait behind each span that is sent before its member is free, so only
-/// as many are under way as a round trip has time for.
-pub fn may_add_hashed_span(env: &Env, under_way: usize) -> bool {
-    HASHING_TIME * under_way as u32 <= env.cx.links.usual_round_trip()
+/// What to add to the wait for a member that must read these records, and may first give each other orderer a turn.
+pub fn reading_time(env: &Env, records: Summary) -> Duration {
+    let by_count = records.count as f64 / (SKETCH_BUCKETS * env.cx.config.tuning.bucket_records_max) as f64;
+    let by_len = records.bytes as f64 / (SKETCH_BUCKETS * BUCKET_LEN_MAX) as f64;
+    SKETCH_TIME.mul_f64(by_count.max(by_len).min(1.0))
 }
 
-/// The rest go in bursts that the budget has room for, and leave writes the time between.
+/// Past the first few, requests go in bursts that the budget has room for, and leave writes the time between.
 pub fn may_add_request(env: &mut Env, under_way: usize) -> bool {
     let has_room = under_way < REQUESTS_MIN || env.cx.budget.has_room(Class::Request);
     if !has_room {

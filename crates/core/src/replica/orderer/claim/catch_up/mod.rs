@@ -10,14 +10,15 @@ use std::time::Duration;
 use rangemap::RangeInclusiveSet;
 
 use self::state::{CatchUp, Fetch, Survey};
-use super::parts::{may_add_hashed_span, may_add_request, parts_of};
+use super::parts::{HASHED_SPANS_MAX, may_add_request, parts_of, reading_time};
 use super::phase::state::Phase;
 use super::{Claim, Follower};
 use crate::context::links::backoff;
+use crate::replica::disk::Chore;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::names::Names;
-use crate::replica::trimming::trimmed_records;
+use crate::replica::trimming::{names_of, trimmed_records};
 use crate::rules::{Cell, Electorate, Fetched, Resolve};
 use crate::types::{Id, Record, Span, Time, kept, ms, secs};
 use crate::wire::{Content, Contents, SHORT_MESSAGE_LEN, Surveyed, Sweep, ToMember};
@@ -73,13 +74,15 @@ impl Claim {
                 env.cx.budget.expect(round_len);
             }
         }
+        let chore = Chore::Asking(self.span.first);
         while catch_up.surveys.len() < env.cx.config.tuning.surveys_in_flight_max
             && catch_up.disputed.is_empty()
             && may_add_request(env, catch_up.surveys.len())
             && let Some(&(span, list)) = catch_up.unsurveyed.front()
-            && (may_add_hashed_span(env, catch_up.listings_under_way()) || env.disk.is_swept(span))
-            && let Some(own) = env.disk.summary(span)
-            && let Some(records) = if list { trimmed_records(env, span) } else { Some(Vec::new()) }
+            && (catch_up.listings_under_way() < HASHED_SPANS_MAX || env.disk.is_swept(span))
+            && let Some(own) = env.summary_in_turn(chore, span)
+            && let Some(records) =
+                if list { env.in_turn(chore, |env| trimmed_records(env, span)) } else { Some(Vec::new()) }
         {
             env.cx.budget.expect(round_len + self.sources().count() * records.len() / 2);
             catch_up.unsurveyed.pop_front();
@@ -88,7 +91,7 @@ impl Claim {
                 span,
                 tag,
                 own,
-                names: list.then(|| Names::of(span, &records, self.has_sums)),
+                names: list.then(|| names_of(env, span, &records, self.has_sums)),
                 replies: Vec::new(),
                 summaries: BTreeMap::new(),
                 resend_at: Time(0),
@@ -99,7 +102,8 @@ impl Claim {
         for survey in &mut catch_up.surveys {
             listings_time += if survey.names.is_some() { LISTING_TIME } else { Duration::ZERO };
             if env.cx.is_due(survey.resend_at) {
-                let wait = backoff(timeout + ms(20) + listings_time, survey.tries);
+                let wait =
+                    backoff(timeout + ms(20) + listings_time, survey.tries) + self.time_in_line(env, survey);
                 survey.resend_at = env.cx.wake_after(wait);
                 survey.tries += 1;
                 let message = ToMember::Survey {
@@ -132,6 +136,12 @@ impl Claim {
         }
         self.catch_up = catch_up;
         !env.cx.is_due(self.catch_up.progress_at + STALL_MAX + self.lag(env))
+    }
+
+    /// The first survey takes no reading, unless the range has just been cut.
+    fn time_in_line(&self, env: &Env, survey: &Survey) -> Duration {
+        let is_first = survey.span == self.span && survey.names.is_none();
+        if is_first { Duration::ZERO } else { reading_time(env, survey.own) }
     }
 
     /// Rule 25: a key whose holders are evenly split becomes a claim of its own, and keeps its roster and its copies until
@@ -208,6 +218,11 @@ impl Claim {
         let Some(disputed) = disputed else { return };
         let survey = self.catch_up.surveys.remove(index);
         self.catch_up.progress_at = env.cx.now;
+        // Those that were sent later are only behind it in their members' lines.
+        for later in index..self.catch_up.surveys.len() {
+            let at = env.cx.now + self.time_in_line(env, &self.catch_up.surveys[later]);
+            self.catch_up.surveys[later].resend_at = self.catch_up.surveys[later].resend_at.max(at);
+        }
         if agrees || survey.names.is_some() {
             self.catch_up.known.insert(survey.span.range());
             disputed.iter().for_each(|id| self.catch_up.known.remove(*id..=*id));

@@ -10,9 +10,11 @@ pub mod state;
 use std::time::Duration;
 
 use self::state::{Flight, Means, Pulling, Step, Sweeps};
+use super::parts::reading_time;
 use super::phase::state::Phase;
 use super::{Claim, Follower};
 use crate::context::links::backoff;
+use crate::replica::disk::Chore;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
@@ -234,13 +236,18 @@ impl Claim {
         let Follower { in_step, sweeps, .. } = &self.followers[index];
         // Requests wait on a seal, so only it may outrun the cap, and only to members that lack little.
         let is_urgent = self.sealed_into().is_some() && *in_step && !sweeps.is_long();
-        while let Some((span, summary, means, step)) = self.followers[index].sweeps.next(env, is_urgent) {
+        let chore = Chore::Asking(self.span.first);
+        while let Some((span, summary, means, step)) =
+            self.followers[index].sweeps.next(env, chore, is_urgent)
+        {
             let ticks = (self.ticker.ticks.now(), self.ticks_for_sweep());
             let print = print_of(self.order(span, tag), summary, self.sealed_into(), ticks);
-            let is_hashed = matches!(step, Step::Sweep { contents: Contents::Hash(_), .. });
+            let is_hashed = matches!(step, Step::Sweep { contents: Contents::Hash(..), .. });
+            let reading =
+                if is_hashed || means == Means::Sketch { reading_time(env, summary) } else { Duration::ZERO };
             let messages = self.messages_for(env, span, step, (write_tag, tag), print);
             let follower = &mut self.followers[index];
-            let timeout = follower.send(env, messages, &means, is_urgent);
+            let timeout = follower.send(env, messages, &means, is_urgent) + reading;
             let resend_at = env.cx.wake_after(timeout);
             follower.sweeps.in_flight.push(Flight { span, means, is_hashed, tag, print, timeout, resend_at });
         }
@@ -274,13 +281,15 @@ impl Claim {
                     (env.disk.rough_summary(span), env.cx.config.tuning.bucket_records_max);
                 let buckets = own.buckets(records_max).max(theirs.buckets(records_max));
                 let sketches = own.sketches(records_max).max(theirs.sketches(records_max));
+                // It would have to read all that it has there.
+                let is_heavier = theirs.sketches(records_max) > own.sketches(records_max).max(1);
                 let may_pull = !follower.in_step && !env.cx.is_me(&follower.peer);
                 if may_pull && (buckets > 1 || is_put_off) && sweeps.pulling == Pulling::NotYet {
                     sweeps.pulling = Pulling::UnderWay;
                     sweeps.owed.push_front((span, Means::Digest));
                 } else if matches!(means, Means::Rewrite(_)) && sweeps.is_long() {
                     sweeps.owed.push_front((span, Means::Recheck));
-                } else if theirs.count <= own.count / 8 && own.count > 0 {
+                } else if theirs.count <= own.count / 8 && own.count > 0 && !is_heavier {
                     sweeps.owed.push_front((span, Means::Copy));
                 } else if buckets <= 1 || span.first == span.last {
                     sweeps.owed.push_front((span, Means::Names(Vec::new())));

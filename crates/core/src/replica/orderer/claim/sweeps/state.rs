@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 
-use super::super::parts::{may_add_hashed_span, may_add_request, parts_of};
+use super::super::parts::{HASHED_SPANS_MAX, may_add_request, parts_of};
+use crate::replica::disk::Chore;
 use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::replica::transfer::Lead;
-use crate::replica::trimming::trimmed_records;
-use crate::types::{Id, Record, Span, Summary, Time, ms};
+use crate::replica::trimming::{Records, hash_of, known_hash, names_of, rested_by, trimmed_records};
+use crate::types::{Id, Record, Span, Summary, Tick, Time, ms};
 use crate::wire::{Contents, Surveyed};
 
 /// A pass that has sent more than this is a long repair, which nothing waits for.
@@ -163,22 +164,32 @@ impl Sweeps {
     }
 
     /// The next step that the window, the line and the disk allow.
-    pub fn next(&mut self, env: &mut Env, is_urgent: bool) -> Option<(Span, Summary, Means, Step)> {
+    pub fn next(
+        &mut self,
+        env: &mut Env,
+        chore: Chore,
+        is_urgent: bool,
+    ) -> Option<(Span, Summary, Means, Step)> {
+        let read = |env: &mut Env, span| match is_urgent {
+            true => trimmed_records(env, span),
+            false => env.in_turn(chore, |env| trimmed_records(env, span)),
+        };
         let window = if self.timeouts > 0 { 1 } else { env.cx.config.tuning.sweeps_in_flight_max };
         while self.in_flight.len() < window && (is_urgent || may_add_request(env, self.in_flight.len())) {
             let (span, means) = self.owed.front()?.clone();
             let hashed = self.in_flight.iter().filter(|flight| flight.is_hashed).count();
-            if matches!(means, Means::Digest) && !may_add_hashed_span(env, hashed) {
+            if matches!(means, Means::Digest) && hashed >= HASHED_SPANS_MAX {
                 return None;
             }
-            let summary = env.disk.summary(span)?;
+            let summary = if is_urgent { env.disk.summary(span) } else { env.summary_in_turn(chore, span) }?;
             let carries_records = !matches!(means, Means::Digest | Means::Recheck | Means::Sketch);
             if carries_records && !is_urgent && !self.may_send_records(env, &means) {
                 return None;
             }
             let (mut writes, mut load) = (Vec::new(), summary);
             if let Means::Rewrite(theirs) = &means {
-                (writes, load) = writes_for(env, span, theirs)?;
+                let records = read(env, span)?;
+                (writes, load) = writes_for(env, span, &records, theirs);
             }
             let records_max = env.cx.config.tuning.bucket_records_max;
             let buckets = load.buckets(records_max);
@@ -188,19 +199,23 @@ impl Sweeps {
                     self.owe_parts(span, buckets, &means);
                     continue;
                 }
-                Means::Sketch => Step::Ask(Names::of(span, &trimmed_records(env, span)?, env.disk.has_sums)),
+                Means::Sketch => {
+                    let records = read(env, span)?;
+                    Step::Ask(names_of(env, span, &records, env.disk.has_sums))
+                }
                 Means::Digest | Means::Recheck | Means::Rewrite(_)
                     if self.is_by_hash && summary.sketches(records_max) == 1 =>
                 {
-                    let hash = Names::of(span, &trimmed_records(env, span)?, true).hash();
-                    Step::Sweep { writes, contents: Contents::Hash(hash) }
+                    let hash = known_hash(env, span, Tick::default())
+                        .or_else(|| env.in_turn(chore, |env| hash_of(env, span, Tick::default())))?;
+                    Step::Sweep { writes, contents: Contents::Hash(hash, Some(rested_by(env, span))) }
                 }
                 Means::Digest | Means::Recheck | Means::Rewrite(_) => {
                     Step::Sweep { writes, contents: Contents::Digest(summary) }
                 }
                 Means::Names(_) | Means::Copy => {
                     let (mut named, mut full) = (Vec::new(), Vec::new());
-                    for (id, _, record) in trimmed_records(env, span)? {
+                    for (id, _, record) in read(env, span)? {
                         match &means {
                             Means::Names(lacking) if !lacking.contains(&id) => {
                                 named.push((id, record.name_in(env.disk.has_sums)))
@@ -219,12 +234,11 @@ impl Sweeps {
 }
 
 /// This node's state of each key in which a member differs, and the summary of those.
-fn writes_for(env: &mut Env, span: Span, theirs: &Surveyed) -> Option<(Writes, Summary)> {
-    let records = trimmed_records(env, span)?;
+fn writes_for(env: &mut Env, span: Span, records: &Records, theirs: &Surveyed) -> (Writes, Summary) {
     let own = |id: Id| Some(records[records.binary_search_by_key(&id, |it| it.0).ok()?].2.clone());
-    let differences = Names::of(span, &records, env.disk.has_sums).differences(theirs, |_| true);
+    let differences = names_of(env, span, records, env.disk.has_sums).differences(theirs, |_| true);
     let writes: Writes = differences.into_iter().map(|id| (id, own(id))).collect();
     let summaries = writes.iter().filter_map(|(id, record)| Some(Summary::of(*id, record.as_ref()?)));
     let summary = summaries.fold(Summary::default(), Summary::plus);
-    Some((writes, summary))
+    (writes, summary)
 }
