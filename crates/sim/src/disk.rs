@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
 use ringkeep_core::rules::{Holding, Slot};
@@ -21,6 +21,15 @@ pub(crate) fn holding_in(row: &Row, value: &[u8]) -> Option<(Span, Holding)> {
         (last, Slot::Held(holding)) => Some((Span::new(row.id, last), holding)),
         _ => None,
     }
+}
+
+/// Since a test last took them.
+#[derive(Debug, Default)]
+pub struct Reads {
+    pub fetches_begun: usize,
+    /// By scans of records.
+    pub rows: usize,
+    pub longest_scan_len: usize,
 }
 
 #[derive(Default)]
@@ -52,7 +61,7 @@ impl Platter {
 
 /// The node's view of a [`Disk`].
 #[derive(Clone, Default)]
-struct Reader(Arc<RwLock<Platter>>);
+struct Reader(Arc<RwLock<Platter>>, Arc<Mutex<Reads>>);
 
 impl Reader {
     fn read(&self) -> RwLockReadGuard<'_, Platter> {
@@ -61,6 +70,10 @@ impl Reader {
 
     fn write(&self) -> RwLockWriteGuard<'_, Platter> {
         self.0.write().expect("no writer panics")
+    }
+
+    fn reads(&self) -> MutexGuard<'_, Reads> {
+        self.1.lock().expect("no reader panics")
     }
 
     fn checked(&self, table: Table) -> Result<RwLockReadGuard<'_, Platter>, StoreError> {
@@ -101,7 +114,15 @@ impl Store for Reader {
     ) -> Result<(), StoreError> {
         let platter = self.checked(table)?;
         let mut rows = platter.rows.range(Row { table, id: span.first }..=Row { table, id: span.last });
-        let _ = rows.try_for_each(|(row, value)| visit(row.id, value.clone()));
+        let (mut count, mut len) = (0, 0);
+        let _ = rows.try_for_each(|(row, value)| {
+            (count, len) = (count + 1, len + value.len());
+            visit(row.id, value.clone())
+        });
+        if table == Table::Records {
+            let mut reads = self.reads();
+            (reads.rows, reads.longest_scan_len) = (reads.rows + count, reads.longest_scan_len.max(len));
+        }
         Ok(())
     }
 }
@@ -121,7 +142,7 @@ pub struct Disk {
 impl Disk {
     pub fn holding(rows: Rows) -> Disk {
         Disk {
-            reader: Reader(Arc::new(RwLock::new(Platter { rows, ..Platter::default() }))),
+            reader: Reader(Arc::new(RwLock::new(Platter { rows, ..Platter::default() })), Arc::default()),
             in_flight: None,
         }
     }
@@ -169,6 +190,10 @@ impl Disk {
         fetched.push_front(fetch.span);
         fetched.truncate(fetches_kept.unwrap_or(FETCHES_KEPT));
         *fetches += 1;
+    }
+
+    pub fn reads(&self) -> MutexGuard<'_, Reads> {
+        self.reader.reads()
     }
 
     /// How many have ended.

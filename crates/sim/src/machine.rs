@@ -40,6 +40,8 @@ pub struct Machine {
     pub reads_stalled_until: Micros,
     /// Added to every sync.
     pub sync_extra: Micros,
+    /// And so much for each KiB of its batch.
+    pub sync_per_kib: Micros,
     pub line: Line,
     /// What its program is changed to say.
     pub lie: Option<Lie>,
@@ -87,6 +89,7 @@ impl Machine {
             stalled_until: 0,
             reads_stalled_until: 0,
             sync_extra: 0,
+            sync_per_kib: 0,
             line: Line::Good,
             misses_switch: false,
             lie: None,

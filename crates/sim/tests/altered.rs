@@ -1,14 +1,12 @@
 //! One member's disk or memory changes records after they were written.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rayon::prelude::*;
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::wire::{Contents, Message, Sweep, ToMember};
 use ringkeep_core::{Ballot, Change, Id, Request, Response, Span, Stamp, Table, Tag, Tuning, Version, Write};
 use ringkeep_sim::{
-    Alteration, Checked, Cover, Cut, Habits, Latency, MS, Micros, Ring, Rows, SECOND, Settings, Violation, is,
+    Alteration, Checked, Cover, Cut, Habits, Latency, Ring, Rows, SECOND, Settings, Violation, is,
 };
 
 pub const KEYS: usize = 24;
@@ -166,48 +164,6 @@ fn an_orderer_that_was_altered_before_the_switch_is_outvoted_at_it() -> Checked 
     ring.run_for(5 * SECOND)?;
     use_every_key(&mut ring)?;
     expect_mended(ring, m)
-}
-
-/// For the switch and then a restart: the most spans of one range that a member is asked to hash while it answers none.
-fn spans_to_hash_at_once(round_trip: Micros) -> Checked<[usize; 2]> {
-    let mut ring =
-        filled(Settings { latency: Latency::Flat(round_trip), switch_from: None, ..Settings::default() })?;
-    ring.fill(3_000)?;
-    let count = |ring: &mut Ring| {
-        let span = |message: &Message| match message {
-            Message::Member(ToMember::Survey { order, list: true, .. }) => Some(order.span.first),
-            Message::Member(ToMember::Sweep(Sweep { order, contents: Contents::Hash(..), .. })) => {
-                Some(order.span.first)
-            }
-            _ => None,
-        };
-        ring.world.snare(0..3, move |message| span(message).is_some());
-        ring.run_for(4 * SECOND)?;
-        let snared = ring.world.lift_snares();
-        let spans = BTreeSet::from_iter(snared.iter().filter(|it| it.to == 0).map(|it| span(it.message())));
-        ring.world.deliver(snared);
-        // The range across zero is ordered as two.
-        let range = |first: Id| ring.world.machines.iter().filter(|it| it.id() < first).count();
-        let in_range = |nth| spans.iter().flatten().filter(|first| range(**first) == nth).count();
-        let most = (0..=3).map(in_range).fold(0, usize::max);
-        ring.settle().map(|_| most)
-    };
-    ring.world.settings.switch_from = Some(ring.world.now);
-    let at_the_switch = count(&mut ring)?;
-    ring.world.crash(0);
-    ring.world.start(0);
-    let after_a_restart = count(&mut ring)?;
-    ring.finish().map(|_| [at_the_switch, after_a_restart])
-}
-
-/// Work takes no time here. On real nodes, requests waited for seconds behind 64 spans from each orderer.
-#[test]
-fn a_member_is_sent_no_more_spans_to_hash_than_a_round_trip_has_time_for() -> Checked {
-    let [near, far] = [spans_to_hash_at_once(100)?, spans_to_hash_at_once(100 * MS)?];
-    assert_eq!(near, [1; 2]);
-    // A node that has just started measures its round trips a little longer.
-    assert!(far.iter().all(|spans| (11..=12).contains(spans)), "{far:?}");
-    Ok(())
 }
 
 #[test]

@@ -14,6 +14,8 @@ mod edits;
 mod erasing;
 mod false_word;
 mod few_copies;
+mod found_seals;
+mod full_nodes;
 mod hosts;
 mod hot_keys;
 mod known_issues;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
@@ -63,8 +64,12 @@ impl Keeper {
         tail: Tail,
         limits: Limits,
     ) -> Keeper {
-        let reader =
-            Reader { view: Arc::new(RwLock::new(Arc::new(view))), limits, is_cramped: Arc::default() };
+        let reader = Reader {
+            view: Arc::new(RwLock::new(Arc::new(view))),
+            limits,
+            is_cramped: Arc::default(),
+            rows_moved: Arc::default(),
+        };
         Keeper {
             folder,
             reader,
@@ -280,6 +285,7 @@ impl Keeper {
                 table.push(row)?;
             }
             cursor.advance()?;
+            self.reader.rows_moved.fetch_add(1, Ordering::Relaxed);
         }
         table.map(|table| table.finish().map(Arc::new)).transpose()
     }

@@ -2,7 +2,7 @@
 
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::RwLock;
 
@@ -87,6 +87,7 @@ pub struct Reader {
     pub(crate) view: Arc<RwLock<Arc<View>>>,
     pub(crate) limits: Limits,
     pub(crate) is_cramped: Arc<AtomicBool>,
+    pub(crate) rows_moved: Arc<AtomicU64>,
 }
 
 impl Reader {
@@ -101,6 +102,11 @@ impl Reader {
 
     pub(crate) fn is_cramped(&self) -> bool {
         self.is_cramped.load(Ordering::Relaxed)
+    }
+
+    /// How many rows flushes and merges have gone through. While it rises, the disk answers.
+    pub fn rows_moved(&self) -> u64 {
+        self.rows_moved.load(Ordering::Relaxed)
     }
 
     /// Gives the row's value to `take`, if there is one.

@@ -64,7 +64,7 @@ fn span_of(message: &Message) -> Option<Span> {
 fn reads_all(env: &Env, message: &Message, span: Span) -> bool {
     let needs_records = match message {
         Message::Member(ToMember::Sweep(Sweep { contents, ticks, .. })) => match contents {
-            Contents::Digest(_) => false,
+            Contents::Digest(_) | Contents::UnhashedDigest(_) => false,
             Contents::Hash(_, to) => known_hash(env, span, as_far_as_past(*to, *ticks)).is_none(),
             Contents::Records { .. } => true,
         },
@@ -78,7 +78,7 @@ pub(super) fn reads_in_turn(env: &Env, message: &Message) -> bool {
     match message {
         Message::Member(ToMember::Sweep(
             Sweep { contents: Contents::Records { .. }, .. }
-            | Sweep { contents: Contents::Digest(_), seal: Some(_), .. },
+            | Sweep { contents: Contents::Digest(_) | Contents::UnhashedDigest(_), seal: Some(_), .. },
         )) => false,
         _ => span_of(message).is_some_and(|span| !env.disk.is_indexed(span) || reads_all(env, message, span)),
     }

@@ -48,6 +48,7 @@ const BATCH_OVERHEAD: u64 = 4 << 10;
 const ROW_OVERHEAD: u64 = 32;
 const EVENTS_MAX: usize = 128;
 const ROOM_POLL: Duration = Duration::from_millis(2);
+const BUSY_REPORT_GAP: Duration = Duration::from_millis(250);
 
 type Result<T> = std::result::Result<T, ringkeep_store::Error>;
 
@@ -55,6 +56,8 @@ type Result<T> = std::result::Result<T, ringkeep_store::Error>;
 pub enum DiskEvent {
     /// The batch is on the disk, and took this long.
     Synced(Duration),
+    /// The batch waits for a flush or a merge, which has got further.
+    Busy,
     Fetched(Fetch),
     Measured(Space),
     /// With the number of the [`Wipe`].
@@ -149,9 +152,14 @@ impl Syncer {
         let lacks_room = || !self.meter.has_room_for(batch_len);
         self.gauges.is_batch_waiting.store(lacks_room(), Ordering::SeqCst);
         let awaits_room = || lacks_room() && self.gauges.is_batch_waiting.load(Ordering::SeqCst);
+        let (mut rows_moved, mut report_at) = (0, Instant::now());
         while (self.reader.journal_fill() >= JOURNAL_FILL_MAX || awaits_room()) && !self.report.is_closed() {
             let _ = self.nudge.try_send(());
             thread::sleep(ROOM_POLL);
+            if Instant::now() >= report_at && self.reader.rows_moved() != rows_moved {
+                (rows_moved, report_at) = (self.reader.rows_moved(), Instant::now() + BUSY_REPORT_GAP);
+                let _ = self.report.blocking_send(DiskEvent::Busy);
+            }
         }
     }
 

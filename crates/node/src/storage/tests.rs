@@ -521,3 +521,27 @@ fn a_link_stands_for_a_store_that_cannot_be_renamed() {
     set_aside(data.path()).unwrap();
     assert_eq!(names_in(&data), [DAMAGED]);
 }
+
+#[test]
+fn a_batch_that_waits_for_a_merge_says_so_only_as_that_goes_on() {
+    let data = tempdir().unwrap();
+    let Store { reader, mut writer, mut keeper } = open(data.path(), None, false).unwrap();
+    for run in 0..6 {
+        commit(&mut writer, &rows(Table::Records, run..run + 1)).unwrap();
+        keeper.flush().unwrap();
+    }
+    let removals = rows(Table::Tombstones, 0..140_000);
+    commit(&mut writer, removals.keys().map(|row| (row, &None))).unwrap();
+    let meter = Arc::new(Meter::new(reader.clone(), Pinned::open(data.path()).unwrap(), 1 << 40));
+    let ((report, mut events), (nudge, _nudges)) = (mpsc::channel(EVENTS_MAX), std_mpsc::sync_channel(1));
+    let syncer = Syncer { writer, reader, meter, gauges: Arc::default(), nudge, report };
+    thread::scope(|scope| {
+        scope.spawn(move || syncer.wait_for_upkeep(0));
+        assert!(matches!(events.blocking_recv(), Some(DiskEvent::Busy)));
+        thread::sleep(2 * BUSY_REPORT_GAP);
+        let (is_silent, has_merged) = (events.is_empty(), keeper.merge_if_due(true).unwrap());
+        let report = has_merged.then(|| events.blocking_recv());
+        drop(events);
+        assert!(is_silent && matches!(report, Some(Some(DiskEvent::Busy))));
+    });
+}

@@ -25,6 +25,7 @@ mod sweeps;
 mod tenure;
 pub mod ticker;
 mod ticks;
+mod unhashed;
 pub mod withdrawal;
 
 use std::time::Duration;
@@ -68,6 +69,8 @@ pub(in crate::replica::orderer) struct Claim {
     pub same_members_from: u64,
     /// Whether it began after the switch. Otherwise no quorum has compared its copy's bytes, and it bids again.
     pub has_sums: bool,
+    /// Whether its last bid could not finish a seal by digests.
+    hashes_a_found_seal: bool,
     /// When to sweep the whole span again.
     pub pass_at: Time,
     /// What writes have added since the range began to lack room, less what they have freed.
@@ -148,6 +151,7 @@ impl Claim {
             bearings: Bearings::new(env.cx.now),
             tenure: Tenure::default(),
             has_sums: env.disk.has_sums,
+            hashes_a_found_seal: false,
             pass_at: Time::NEVER,
             grown_without_room: 0,
         }

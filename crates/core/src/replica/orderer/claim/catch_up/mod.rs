@@ -209,8 +209,8 @@ impl Claim {
             return;
         }
         // Rule 25: elsewhere it goes on to sketches, which hash the rows.
-        let agrees =
-            digests_agree && (env.disk.is_swept(survey.span) || !kept("an-unswept-orderer-compares-hashes"));
+        let is_swept = env.disk.is_swept(survey.span) || !kept("an-unswept-orderer-compares-hashes");
+        let agrees = digests_agree && (is_swept || self.may_leave_own_copy_unhashed(env, survey.span));
         let disputed = match &survey.names {
             Some(names) if !agrees => self.disputed_keys(env, survey, names),
             _ => Some(Vec::new()),
@@ -222,6 +222,9 @@ impl Claim {
         for later in index..self.catch_up.surveys.len() {
             let at = env.cx.now + self.time_in_line(env, &self.catch_up.surveys[later]);
             self.catch_up.surveys[later].resend_at = self.catch_up.surveys[later].resend_at.max(at);
+        }
+        if agrees && !is_swept && kept("an-unhashed-orderer-sends-no-record") {
+            self.catch_up.unhashed.insert(survey.span.range());
         }
         if agrees || survey.names.is_some() {
             self.catch_up.known.insert(survey.span.range());

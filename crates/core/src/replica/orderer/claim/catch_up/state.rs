@@ -13,6 +13,8 @@ use rangemap::RangeInclusiveSet;
 pub struct CatchUp {
     /// The keys whose tips are on this node's disk.
     pub known: RangeInclusiveSet<Id>,
+    /// Those of them that only digests have matched, for a seal that was found.
+    pub unhashed: RangeInclusiveSet<Id>,
     /// Spans to survey, and whether by listing their keys.
     pub unsurveyed: VecDeque<(Span, bool)>,
     pub surveys: Vec<Survey>,

@@ -82,6 +82,8 @@ impl Claim {
         }
         if self.is_stuck_in_seal(env, common.seal_patience) {
             return Fate::GivenUp;
+        } else if let Some(bid) = self.bid_to_hash(env) {
+            return Fate::Replaced(vec![bid]);
         }
         self.pursue_handover(env, common.requests, common.is_resigning);
         if self.keep_beating(env) { Fate::GoesOn } else { Fate::GivenUp }

@@ -9,7 +9,7 @@ pub mod state;
 
 use std::time::Duration;
 
-use self::state::{Flight, Means, Pulling, Step, Sweeps};
+use self::state::{Flight, Means, Pulling, Step, Sweeps, Terms};
 use super::parts::reading_time;
 use super::phase::state::Phase;
 use super::{Claim, Follower};
@@ -229,17 +229,18 @@ impl Claim {
     }
 
     fn send_sweeps(&mut self, env: &mut Env, index: usize, (write_tag, tag): (u64, u64)) {
+        let may_stay_unhashed = self.may_leave_unhashed(env, &self.followers[index].peer);
         let Follower { peer, in_step, sweeps, .. } = &mut self.followers[index];
         let is_fresh = self.roster.vote_of(peer).is_some_and(|vote| vote.fresh);
         // A run that has restarted would ask for a hash.
-        sweeps.is_by_hash |= !*in_step && !is_fresh && !env.cx.is_me(peer) && self.has_sums;
+        sweeps.is_by_hash |=
+            !*in_step && !is_fresh && !env.cx.is_me(peer) && self.has_sums && !may_stay_unhashed;
         let Follower { in_step, sweeps, .. } = &self.followers[index];
         // Requests wait on a seal, so only it may outrun the cap, and only to members that lack little.
         let is_urgent = self.sealed_into().is_some() && *in_step && !sweeps.is_long();
-        let chore = Chore::Asking(self.span.first);
-        while let Some((span, summary, means, step)) =
-            self.followers[index].sweeps.next(env, chore, is_urgent)
-        {
+        let (chore, unhashed) = (Chore::Asking(self.span.first), &self.catch_up.unhashed.clone());
+        let terms = Terms { chore, is_urgent, may_stay_unhashed, unhashed };
+        while let Some((span, summary, means, step)) = self.followers[index].sweeps.next(env, terms) {
             let ticks = (self.ticker.ticks.now(), self.ticks_for_sweep());
             let print = print_of(self.order(span, tag), summary, self.sealed_into(), ticks);
             let is_hashed = matches!(step, Step::Sweep { contents: Contents::Hash(..), .. });
@@ -263,7 +264,8 @@ impl Claim {
     pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), mut reply: Reply) {
         let may_rewrite = self.may_rewrite();
         let is_put_off = self.is_copy_put_off(from.id());
-        let Some(follower) = self.follower_mut(from.id()) else { return };
+        let unhashed = &self.catch_up.unhashed;
+        let Some(follower) = self.followers.iter_mut().find(|it| it.peer.id() == from.id()) else { return };
         if follower.peer.boot != from.boot {
             return self.beat.hasten(env);
         }
@@ -272,10 +274,13 @@ impl Claim {
         follower.is_blank |= reply.vote_mut().is_some_and(|vote| vote.blank);
         sweeps.timeouts = 0;
         sweeps.needed_repair |= !matches!(reply, Reply::Swept(..) | Reply::Unhashed);
-        if matches!(reply, Reply::Swept(..)) && !follower.in_step {
+        if matches!(reply, Reply::Swept(..)) && !follower.in_step && !sweeps.is_unhashed {
             sweeps.swept.insert(span.range());
         }
         match reply {
+            Reply::Differs(_) | Reply::Unhashed if unhashed.overlaps(&span.range()) => {
+                sweeps.owe_hashed_parts_apart(span, unhashed)
+            }
             Reply::Differs(theirs) => {
                 let (own, records_max) =
                     (env.disk.rough_summary(span), env.cx.config.tuning.bucket_records_max);
@@ -283,7 +288,7 @@ impl Claim {
                 let sketches = own.sketches(records_max).max(theirs.sketches(records_max));
                 // It would have to read all that it has there.
                 let is_heavier = theirs.sketches(records_max) > own.sketches(records_max).max(1);
-                let may_pull = !follower.in_step && !env.cx.is_me(&follower.peer);
+                let may_pull = !follower.in_step && unhashed.is_empty() && !env.cx.is_me(&follower.peer);
                 if may_pull && (buckets > 1 || is_put_off) && sweeps.pulling == Pulling::NotYet {
                     sweeps.pulling = Pulling::UnderWay;
                     sweeps.owed.push_front((span, Means::Digest));
@@ -324,7 +329,7 @@ impl Claim {
                 sweeps.owed.push_front((span, Means::Copy))
             }
             Reply::Lacks(ids) => sweeps.owed.push_front((span, Means::Names(ids))),
-            _ if sweeps.is_done() => {
+            _ if sweeps.is_done() && !sweeps.is_unhashed => {
                 follower.in_step = true;
                 if follower.sweeps.needed_repair {
                     self.pass_at = self.pass_at.min(env.cx.now + PASS_AFTER_REPAIR);

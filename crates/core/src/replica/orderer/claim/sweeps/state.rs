@@ -31,6 +31,10 @@ pub struct Sweeps {
     pub pulling: Pulling,
     /// Whether short parts go by hash, for a run that has yet to match one.
     pub is_by_hash: bool,
+    /// Whether it was sent a seal that leaves it unswept.
+    pub is_unhashed: bool,
+    /// Whether it can't take that seal where the orderer has no confirmed records to send.
+    pub is_left_out: bool,
     /// The tag of a pass that the orderer's own disk takes once another member has answered.
     pub held_back: Option<u64>,
     /// The parts that a member which is not in step has acknowledged.
@@ -74,6 +78,17 @@ pub struct Flight {
     pub resend_at: Time,
 }
 
+/// How one member is swept.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    pub chore: Chore,
+    pub is_urgent: bool,
+    /// Whether it may take a seal by digests, though it is not swept.
+    pub may_stay_unhashed: bool,
+    /// Where the orderer's own copy is not.
+    pub unhashed: &'a RangeInclusiveSet<Id>,
+}
+
 type Writes = Vec<(Id, Option<Record>)>;
 
 /// What a member is sent next about a span.
@@ -92,6 +107,8 @@ impl Sweeps {
             sent_len: 0,
             pulling: Pulling::NotYet,
             is_by_hash: false,
+            is_unhashed: false,
+            is_left_out: false,
             held_back: None,
             swept: RangeInclusiveSet::new(),
             listed_until: Time(0),
@@ -124,6 +141,14 @@ impl Sweeps {
 
     pub fn owe_parts(&mut self, span: Span, count: u64, means: &Means) {
         parts_of(span, count).into_iter().rev().for_each(|part| self.owed.push_front((part, means.clone())));
+    }
+
+    /// For a seal that a member could not take, in a span of which the orderer can mend only the hashed parts.
+    pub fn owe_hashed_parts_apart(&mut self, span: Span, unhashed: &RangeInclusiveSet<Id>) {
+        let hashed = Vec::from_iter(unhashed.gaps(&span.range()).map(|gap| Span::from(&gap)));
+        self.is_left_out |= hashed.is_empty();
+        let rest = unhashed.overlapping(span.range()).filter_map(|part| span.overlap(part.into()));
+        self.owed.extend(rest.chain(hashed).map(|part| (part, Means::Digest)));
     }
 
     /// Goes on from this key, and leaves those before it for last.
@@ -164,12 +189,9 @@ impl Sweeps {
     }
 
     /// The next step that the window, the line and the disk allow.
-    pub fn next(
-        &mut self,
-        env: &mut Env,
-        chore: Chore,
-        is_urgent: bool,
-    ) -> Option<(Span, Summary, Means, Step)> {
+    pub fn next(&mut self, env: &mut Env, terms: Terms) -> Option<(Span, Summary, Means, Step)> {
+        let Terms { chore, is_urgent, .. } = terms;
+        (!self.is_left_out).then_some(())?;
         let read = |env: &mut Env, span| match is_urgent {
             true => trimmed_records(env, span),
             false => env.in_turn(chore, |env| trimmed_records(env, span)),
@@ -202,6 +224,13 @@ impl Sweeps {
                 Means::Sketch => {
                     let records = read(env, span)?;
                     Step::Ask(names_of(env, span, &records, env.disk.has_sums))
+                }
+                Means::Digest | Means::Recheck | Means::Rewrite(_)
+                    if terms.may_stay_unhashed && !self.is_by_hash
+                        || terms.unhashed.overlaps(&span.range()) =>
+                {
+                    self.is_unhashed = true;
+                    Step::Sweep { writes, contents: Contents::UnhashedDigest(summary) }
                 }
                 Means::Digest | Means::Recheck | Means::Rewrite(_)
                     if self.is_by_hash && summary.sketches(records_max) == 1 =>
