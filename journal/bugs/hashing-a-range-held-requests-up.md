@@ -1,5 +1,7 @@
 # Hashing a range held requests up
 
+> Superseded by [The disk's owner paces its background work](../decisions/one-gate-for-background-work.md).
+
 **Found by** a rolling upgrade from 0.4.1 under a recorded load, once the ring was also given 200,000 other records. Every other upgrade had held a few hundred.
 
 **How it showed.** For ten seconds from `require-version 0.5.0`, over half of all requests took seconds, and some were refused. Each restart after the switch did much the same. No answer was wrong.

@@ -73,7 +73,7 @@ fn a_seal_that_is_found_waits_for_no_hashing_where_digests_agree() -> Checked {
 /// No digest covers notes, so the edit is found only by the hashing that follows the seal.
 #[test]
 fn an_edit_that_keeps_every_digest_is_not_spread_by_a_seal_that_is_found() -> Checked {
-    for (edited, lags) in (0..4).flat_map(|edited| [(edited, false), (edited, true)]) {
+    for (edited, lags) in (0..5).flat_map(|edited| [(edited, false), (edited, true)]) {
         let (mut ring, members) = cut_in_a_seal(lags)?;
         let ids = ring.world.machines[members[edited]].disk.ids(Table::Records);
         ring.world.alter_disk(members[edited], &ids, Alteration::Notes, Cover::None);

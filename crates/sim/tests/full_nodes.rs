@@ -168,7 +168,6 @@ fn a_slow_disk_that_drops_a_long_range_keeps_answering() -> Checked {
     let keys = Vec::from_iter(ring.keys_of(0).take(300));
     ring.pad_values_to(100_000);
     put_all(&mut ring, &keys, true)?;
-    ring.pad_values_to(0);
     ring.join_at(Id(ring.world.machines[0].id().0 + 1), 3);
     ring.wait(|ring| ring.range_at(3, &keys[0]).is_some_and(|it| it.phase == RangePhase::Settled))?;
     ring.run_for(10 * SECOND)?;

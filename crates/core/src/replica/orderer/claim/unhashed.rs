@@ -38,3 +38,44 @@ impl Claim {
         Some(Claim { hashes_a_found_seal: true, ..Claim::prepare(env, self.route())? })
     }
 }
+
+#[test]
+fn in_no_state_does_a_seal_by_digest_add_to_the_trust_in_a_member() {
+    use crate::replica::env::Bench;
+    use crate::rules::{Holding, Slot};
+    use crate::types::{Ballot, Boot, Id, PeerInfo, Record, RosterInfo, Stamp, Version, test_peer};
+    use crate::wire::{Contents, Order, Sweep};
+
+    for state in 0..32 {
+        let [is_seated, will_be_seated, is_hollow, is_swept, differs] =
+            [0, 1, 2, 3, 4].map(|bit| state >> bit & 1 == 1);
+        let mut bench = Bench::new();
+        let env = &mut bench.env();
+        let roster = |epoch, seats_this_run: bool| {
+            let boot = if seats_this_run { env.cx.me.boot } else { Boot(7) };
+            let seats = vec![test_peer(2, "b"), Peer::new(PeerInfo { boot, ..(*env.cx.me).clone() })];
+            Roster::new(RosterInfo { epoch, ..RosterInfo::first(seats) })
+        };
+        let (old, next) = (roster(1, is_seated), roster(2, will_be_seated));
+        env.disk.has_sums = true;
+        env.disk.slots.set(Span::ALL, Slot::Held(Holding::new(old, is_hollow)));
+        let record = Record::new("k".into(), "v".into(), Version { boot: Boot(1), serial: 1 });
+        env.disk.replace_record(Id(1), None, Some((Stamp::default(), record)));
+        env.disk.swept.extend(is_swept.then_some(Span::ALL.range()));
+        let mut digest = env.disk.summary(Span::ALL).unwrap();
+        digest.sum ^= u128::from(differs);
+        let sweep = Sweep {
+            order: Order { span: Span::ALL, ballot: Ballot::first(1), tag: 1 },
+            contents: Contents::UnhashedDigest(digest),
+            seal: Some(next.clone()),
+            unproven: None,
+            ticks: None,
+            leg: None,
+            print: None,
+        };
+        member::sweep(env, &Bench::contact(2), sweep);
+        let is_sealed = env.disk.slots.holding(Id(1)).unwrap().1.is_sealed_into(next.nonce);
+        let may_seal = !differs && (is_swept || !(is_seated || will_be_seated || is_hollow));
+        assert_eq!((is_sealed, env.disk.is_swept(Span::ALL)), (may_seal, is_swept), "{state:05b}");
+    }
+}
