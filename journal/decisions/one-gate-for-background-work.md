@@ -43,4 +43,3 @@ The scrub stays outside the gate, on the store's own thread, at 2 MB/s. So does 
 - Memory: about 30 bytes for each record that is trimmed and not yet written, and 100 for each span's hash.
 - A restart still reads the whole store, since promise 13 needs that. At 20 GB that is minutes, which promise 8's 30 s don't allow for.
 
-FIGURES
