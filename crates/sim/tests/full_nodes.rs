@@ -71,16 +71,17 @@ fn after_a_power_cut_a_member_hashes_a_few_spans_at_a_time_for_all_orderers_and_
 fn after_a_power_cut_hashing_leaves_the_disks_queue_to_requests() -> Checked {
     let mut ring = ring_of(7, 100 * MS, BUCKET_RECORDS)?;
     put_all(&mut ring, &keys(10_000), true)?;
-    ring.world.machines[0].disk.set_cold(true);
     restart_all(&mut ring);
+    ring.world.machines[0].disk.set_cold(true);
+    let mut most = 0;
     for _ in 0..8 {
         ring.world.machines[0].reads_stalled_until = ring.world.now + SECOND;
         take(&mut *ring.world.machines[0].disk.reads());
         ring.run_for(SECOND - 1)?;
-        let waiting = ring.world.machines[0].disk.reads().fetches_begun;
-        assert!(waiting <= 4, "{waiting} reads wait for the disk");
+        most = most.max(ring.world.machines[0].disk.reads().fetches_begun);
         ring.run_for(1)?;
     }
+    assert!((1..=4).contains(&most), "{most} reads waited for the disk at once");
     ring.world.machines[0].disk.set_cold(false);
     ring.finish()
 }
@@ -102,7 +103,7 @@ fn a_restarted_member_waits_for_no_sync_for_each_span() -> Checked {
 fn a_member_that_missed_the_deletion_of_long_values_reads_few_at_once() -> Checked {
     for restarts_all in [false, true] {
         let mut ring = ring_of(3, 100, 128)?;
-        let keys = Vec::from_iter(ring.keys_of(0).take(200));
+        let keys = Vec::from_iter(ring.keys_of(0).take(600));
         ring.pad_values_to(100_000);
         put_all(&mut ring, &keys, true)?;
         ring.world.crash(2);
@@ -185,4 +186,35 @@ fn a_slow_disk_that_drops_a_long_range_keeps_answering() -> Checked {
     }
     ring.world.machines[slow].sync_per_kib = 0;
     ring.finish()
+}
+
+/// The newcomer is hollow, so gets fail until there is a new orderer. That uses up their node's allowance for retries.
+#[test]
+fn gets_that_meet_a_death_in_a_handoff_are_served_once_others_are() -> Checked {
+    for delay in [40 * MS, 60 * MS, 80 * MS] {
+        let settings = Settings { latency: Latency::Flat(30 * MS), sync: 5 * MS, ..Settings::default() };
+        let mut ring = Ring::formed(1, settings, 0..4)?;
+        let keys = Vec::from_iter(ring.keys_of(0).take(10_000));
+        put_all(&mut ring, &keys, true)?;
+        ring.run_for(8 * SECOND)?;
+        let newcomer = Id(ring.world.machines[0].id().0 - 1);
+        ring.join_at(newcomer, 4);
+        let (mut tags, mut dies_at) = (Vec::new(), Micros::MAX - SECOND);
+        for key in keys.iter().cycle() {
+            tags.push(ring.begin_get(3, key));
+            ring.run_for(2 * MS)?;
+            let (id, holdings) = (Id::of_key(key.as_bytes()), ring.world.machines[1].disk.holdings());
+            if holdings.iter().any(|(span, it)| span.contains(id) && it.roster.seat_of(newcomer).is_some()) {
+                dies_at = dies_at.min(ring.world.now + delay);
+            }
+            if ring.world.now >= dies_at + SECOND {
+                break;
+            } else if ring.world.now >= dies_at && ring.world.machines[0].is_running() {
+                ring.world.crash(0);
+            }
+        }
+        let longest = ring.waits(&tags)?.longest();
+        assert!(longest < 1_500 * MS, "a get took {longest} µs");
+    }
+    Ok(())
 }

@@ -28,6 +28,8 @@ const SOURCES_MAX: usize = 3;
 /// How long members that have left a record out get to make room for it.
 const ROOM_WAIT: Duration = ms(200);
 const RETRY_MAX: Duration = secs(1);
+/// How often a get that rests looks whether others have succeeded, and so paid for its next try.
+const DIG_POLL: Duration = ms(400);
 /// In an upheaval, or beside a full line, a member is taken to be only slow for so many retries.
 const THRIFTY_RETRIES: u32 = 6;
 
@@ -73,6 +75,8 @@ pub(super) struct Get {
     pub(super) timeout_at: Time,
     /// When more members may have to be asked, well before the timeout.
     hedge_at: Time,
+    /// Until then it tries again only if that can be paid for.
+    rests_until: Time,
     watch: long::Watch,
     search: Search,
     evidence: Evidence,
@@ -106,6 +110,7 @@ impl Get {
             wants_value: room.is_some(),
             timeout_at: env.cx.now + RETRY_MAX,
             hedge_at: Time::NEVER,
+            rests_until: Time(0),
             watch: long::Watch::IDLE,
             search: Search::default(),
             evidence: Evidence::new(env.cx.config.requires_0_5),
@@ -477,9 +482,14 @@ impl Get {
             return Step::Waiting;
         }
         let is_afforded = self.retries == 0 || digs.take(env.cx.now);
+        if !is_afforded && env.cx.now < self.rests_until {
+            self.timeout_at = self.rests_until.min(env.cx.now + DIG_POLL);
+            return Step::Waiting;
+        }
         let step = self.retry(env, is_afforded);
         if !is_afforded && env.cx.links.policy().asks_sparingly {
-            self.timeout_at = env.cx.now + 2 * RETRY_MAX;
+            self.rests_until = env.cx.now + 2 * RETRY_MAX;
+            self.timeout_at = self.timeout_at.max(env.cx.now + DIG_POLL);
         }
         step
     }
