@@ -2,16 +2,14 @@
 
 use std::time::Duration;
 
-use crate::replica::disk::Chore;
+use crate::replica::disk::{Chore, Records};
 use crate::replica::env::Env;
 use crate::replica::names::Names;
-use crate::types::{Id, Intake, Mode, Record, Span, Stamp, Sum, Tick, Time, ms};
+use crate::types::{Id, Intake, Mode, Record, Span, Sum, Tick, Time, ms};
 
 /// In notes' lives. A member goes by its own wall clock, which may be a few minutes out.
 const REST_MIN: u32 = 5;
 const STEP_GAP: Duration = ms(50);
-
-pub(super) type Records = Vec<(Id, Stamp, Record)>;
 
 #[derive(Default)]
 pub(super) struct Trimming {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use rangemap::RangeInclusiveSet;
 
 use super::super::parts::{HASHED_SPANS_MAX, may_add_request, parts_of};
-use crate::replica::disk::Chore;
+use crate::replica::disk::{Chore, Records};
 use crate::replica::env::Env;
 use crate::replica::names::Names;
 use crate::replica::transfer::Lead;
-use crate::replica::trimming::{Records, hash_of, known_hash, names_of, rested_by, trimmed_records};
+use crate::replica::trimming::{hash_of, known_hash, names_of, rested_by, trimmed_records};
 use crate::types::{Id, Record, Span, Summary, Tick, Time, ms};
 use crate::wire::{Contents, Surveyed};
 
