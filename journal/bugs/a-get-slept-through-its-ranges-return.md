@@ -10,4 +10,8 @@ I first took it for the new gate's doing. The simulator showed the same sleeps o
 
 **Fix.** Such a get looks every 400 ms whether its try can be paid for. If not, it still tries only every 2 s, so a node that is cut off sends no more than before.
 
-**Test.** `gets_that_meet_a_death_in_a_handoff_are_served_once_others_are`.
+The scenario then passed four runs of four. The longest simulated get fell from 4.1 s to 2.3 s.
+
+**What is left.** I had expected about a second. My guess is that new gets keep the allowance empty for as long as the newcomer is hollow. Counting the orderer's answers as successes changed nothing, and was taken out.
+
+**Test.** `gets_that_meet_a_death_in_a_handoff_sleep_through_no_second_rest`.

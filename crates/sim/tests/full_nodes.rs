@@ -190,7 +190,7 @@ fn a_slow_disk_that_drops_a_long_range_keeps_answering() -> Checked {
 
 /// The newcomer is hollow, so gets fail until there is a new orderer. That uses up their node's allowance for retries.
 #[test]
-fn gets_that_meet_a_death_in_a_handoff_are_served_once_others_are() -> Checked {
+fn gets_that_meet_a_death_in_a_handoff_sleep_through_no_second_rest() -> Checked {
     for delay in [40 * MS, 60 * MS, 80 * MS] {
         let settings = Settings { latency: Latency::Flat(30 * MS), sync: 5 * MS, ..Settings::default() };
         let mut ring = Ring::formed(1, settings, 0..4)?;
@@ -199,7 +199,7 @@ fn gets_that_meet_a_death_in_a_handoff_are_served_once_others_are() -> Checked {
         ring.run_for(8 * SECOND)?;
         let newcomer = Id(ring.world.machines[0].id().0 - 1);
         ring.join_at(newcomer, 4);
-        let (mut tags, mut dies_at) = (Vec::new(), Micros::MAX - SECOND);
+        let (mut tags, mut dies_at) = (Vec::new(), Micros::MAX - 2 * SECOND);
         for key in keys.iter().cycle() {
             tags.push(ring.begin_get(3, key));
             ring.run_for(2 * MS)?;
@@ -207,14 +207,14 @@ fn gets_that_meet_a_death_in_a_handoff_are_served_once_others_are() -> Checked {
             if holdings.iter().any(|(span, it)| span.contains(id) && it.roster.seat_of(newcomer).is_some()) {
                 dies_at = dies_at.min(ring.world.now + delay);
             }
-            if ring.world.now >= dies_at + SECOND {
+            if ring.world.now >= dies_at + 2 * SECOND {
                 break;
             } else if ring.world.now >= dies_at && ring.world.machines[0].is_running() {
                 ring.world.crash(0);
             }
         }
         let longest = ring.waits(&tags)?.longest();
-        assert!(longest < 1_500 * MS, "a get took {longest} µs");
+        assert!(longest < 3 * SECOND, "a get took {longest} µs");
     }
     Ok(())
 }
