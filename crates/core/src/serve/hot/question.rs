@@ -7,7 +7,7 @@ use crate::serve::Env;
 use crate::serve::agenda::Timed;
 use crate::serve::paths::Path;
 use crate::serve::read::Progress;
-use crate::types::{Contact, Id, Record, Sender, Time, Version, kept};
+use crate::types::{Contact, Id, Record, Sender, Time, Version};
 use crate::wire::{ToEntry, Told};
 
 /// So many hubs are tried in haste, if they are silent or busy. The members may then be asked as well.
@@ -39,8 +39,6 @@ pub(super) struct Question {
     offered: Vec<Record>,
     /// The latest answer.
     told: Option<Told>,
-    /// What each hub has told.
-    words: Vec<(Id, Option<Version>)>,
     tried: Vec<Id>,
     /// When the last hub was asked, until it has replied.
     asked_at: Option<Time>,
@@ -68,7 +66,6 @@ impl Question {
             cached,
             offered,
             told,
-            words: Vec::new(),
             tried,
             asked_at,
             has_any_replied,
@@ -105,9 +102,6 @@ impl Question {
         self.ask(env, &hub.contact, None);
         env.cx.delays.hub_gets += u64::from(self.tried.is_empty());
         self.tried.push(hub.id());
-        if self.tried.len() == 1 && !kept("one-hub-is-enough") {
-            return self.handle_timer(env, choice);
-        }
         let is_hasty = self.tried.len() <= HASTY_TRIES;
         self.asked_at = Some(now);
         self.ask_at = if is_hasty { now + Path::to(env, &hub).timeout } else { self.timeout_at(env) };
@@ -151,24 +145,6 @@ impl Question {
     }
 
     pub fn handle_told(&mut self, env: &mut Env, from: &Sender, told: Told) {
-        if !kept("one-hub-is-enough") {
-            let version = match &told {
-                Told::Value(record) => record.as_ref().map(|it| it.version),
-                Told::Version(version) => Some(*version),
-            };
-            if let Told::Value(record) = &told {
-                self.offered.extend(record.clone());
-            }
-            if !self.words.contains(&(from.id(), version)) {
-                self.words.push((from.id(), version));
-            }
-            if self.words.iter().filter(|(_, it)| *it == version).count() < 2 {
-                if self.words.len() >= self.tried.len() {
-                    self.ask_at = env.cx.now;
-                }
-                return;
-            }
-        }
         let is_first = self.told.replace(told).is_none();
         if let Some(Told::Version(version)) = self.told
             && is_first
