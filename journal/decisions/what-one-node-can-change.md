@@ -1,14 +1,14 @@
 # What one node can change
 
 Two altered rows had [stopped a ring](../bugs/one-row-stopped-the-ring.md). This lists the rest of their kind: each message and stored row by which one node changes more than its own vote.
-It was made by reading the messages' handlers and the rows' readers. Only entries that name a test have been tried. Those tests are in `crates/sim/tests/false_word.rs`, unless a file is named.
+It was made by reading the messages' handlers and the rows' readers. [Random edits and lies](../bugs/what-an-odd-node-found.md) have since been tried on it. Only entries that name a test have been tried on purpose. Those tests are in `crates/sim/tests/false_word.rs`, unless a file is named.
 
 A *disk* is a stock node whose files were edited while it was stopped. A *program* is a changed one, which can send anything, and can also do all that a disk can.
 
-**In short,** no row is known by which one disk stops a range where it has no seat, but for a mandate that was called off. A program still can, as it [can name a roster for any span](#a-roster-for-any-span).
+**In short,** no row is known by which one disk stops a range where it has no seat, but for a mandate that was called off. A program still can, as it can [name a roster](#a-roster-for-any-span) or [lie about the time](../bugs/what-an-odd-node-found.md#still-open).
 
-`replica/scrutiny.rs` names every message that a replica's roles take, with no wildcard, so a new kind does not compile until it is classed. `node/dispatch.rs` has the outer kinds.
-Messages to the entry role, the clock and the overlay are weighed in their own handlers, and are not classed there.
+`replica/scrutiny.rs` names every kind of message, with no wildcard, so a new kind does not compile until it is classed.
+It enforces only what a replica's roles need. Messages to the entry role, the clock and the overlay are weighed in their own handlers.
 
 ## Stored rows
 
@@ -51,26 +51,27 @@ These are what a program can add. Until the ring requires 0.5.1, the first four 
 | `Caveat` | | It binds only its own packet. | |
 | `Pulse`: the receiver's past | Blank it, or end its run | **Proof:** its own sum, of 32 bits | |
 | `Pulse`: its clock; `Postmark` | Hold it in an inquiry | **Second word:** most of those that answer | A node with one fellow |
-| `Installed`, `Prepare`, `Probe`, `Announce`, `Superseded`, a route in a report | Unseat any range | **Second word**, unless the roster seats the sender's run | **A program seats itself.** |
-| `Retire`, `Fill`, `Handover`, `SendPage` | Drop, replace or move any copy, or send pages anywhere | A small roster needs a second word. | **No guard** |
-| `Accept`, `Sweep`, `Fetch`, `Survey`, `Beat`, `Outbid` | Order the range | **Bound** on the round | **Nothing shows that the sender has a seat.** An orderer sets horizons, ceilings and floors at will, and can raise the round again and again. |
-| `Forked`, and the writes that an answer to a beat names | End the orderer's run | Not from a restarted member | A fresh member or a stranger is believed. |
+| `Installed`, `Prepare`, `Probe`, `Announce`, `Superseded`, a route in a report | Unseat any range | **Second word**, unless the roster seats the sender's run. [A far sender is asked about](a-far-teller-is-asked-about.md). | **A program that is near seats itself.** An entry node checks no route. |
+| `Retire`, `Fill`, `Handover`, `SendPage` | Drop, replace or move any copy, or send pages anywhere | The first two are as the row above if the roster is small, and a far sender is asked about. A handover needs a seat. | Any near node may send the first two, and any node the last. |
+| `Accept`, `Sweep`, `Fetch`, `Survey`, `Beat`, `Outbid` | Order the range | **Bound** on the round, and a seat | An orderer sets horizons, ceilings and floors at will, and can raise the round again and again. |
+| `Forked`, and the writes that an answer to a beat names | End the orderer's run | Not from a restarted member or a stranger | A fresh member is believed, and so is a former fellow. |
 | `Doubt` | Have a node give up a roster | A majority of another roster's seats | The sender names that roster. |
 | `Promised` | Raise the ceiling or horizon, show a seal, bar a release | As the rows above. The release is at most the orderer's own. | As above |
 | `Fenced`, `Filling` | Raise the epoch | **Bound:** 2^31 at a time | |
 | `Report`, `Receipt`, `Accepted`, `Fetched`, `Surveyed`, `Recalled`, `NotesChecked`, `Untried` | Forge a record or a result | **Second word.** `liars.rs` | Notes from a former orderer count as an orderer's. |
 | `Chunk` | Forge a copy | A sweep compares it. | `check` may name the newcomer, and never names the source. |
-| `Outcome`, `Got`, `Polled`, `Told`, `Peeked`, `Vouch` | Give any answer | | [Stated limits](../../docs/promises.md#changed-programs) of orderers, hubs and ages |
-| `Tell`: the time | Move the ring's clock | **Second word:** two hosts | |
-| A timeline, in a `Tell`, a promise or a handover | Void writes, or use up the ranks | | No guard |
+| `Outcome`, `Got`, `Polled`, `Told`, `Peeked`, `Vouch` | Give any answer | Only from a node that was asked, but for `Polled` and `Vouch` | [Stated limits](../../docs/promises.md#changed-programs) of orderers, hubs and ages. Any node that guesses a tag can give the feed a page, or cast one report. |
+| `Tell`: the time | Move the ring's clock | **Second word:** two hosts | **One node's word that two have agreed is taken.** |
+| A timeline, in a `Tell`, a promise or a handover | Void writes, or use up the ranks | **Bound** on ranks. `a_told_rank_leaves_room` | **No guard** on names and breaks: a known issue |
 | `Erase` | Remove set-aside and cached records | Not from a read-only node | It has no signature. |
 | `Erasures` | Pass such orders on, and say that a node has left | | No signature or second word |
 | `Inspected` | Mislead `check` and `recover` | As the row on statuses. Two nodes must show a recovery that is signed for. | One status can make a range look lost. |
+| `Relayed` | Speak as any node | **Proof:** [an endorsement](../bugs/a-go-between-cast-any-nodes-vote.md) | |
 | The overlay's, `Neighbours`, `SteersBy`, `Opinion`, `Lagging`, `Hot`, soundings, relaying | Move ranges, and slow requests | They are hints, which cost time and no answer. | |
 
 ## A roster for any span
 
-A node believes a roster from a run that it seats. So one program can send every node a roster for the whole ring, and then retire them all. `known_issue_a_changed_program_names_a_roster_for_any_span` shows the first step.
+A node believes a roster from a run that it seats. So one program can send every node a roster for the whole ring, and then retire them all. [It must now be near the span, or find a node that can't tell](a-far-teller-is-asked-about.md).
 These mends were thought through, and none was built:
 
 | mend | why it falls short |
@@ -81,6 +82,18 @@ These mends were thought through, and none was built:
 | A check that an orderer has a seat | It needs a roster that can be trusted. |
 
 Each fails because a newcomer can't check where a roster came from. That takes a chain of rosters signed by their quorums, and node keys can't sign.
+
+## A mandate that was called off
+
+An order is signed before it takes effect, and old members behind a cut can't tell whether it has. These were thought through, and none was built:
+
+| mend | why it falls short |
+| --- | --- |
+| An order's mandate needs two tellers | One node that crosses a cut would no longer stop old members, so they would serve old records for longer. |
+| Parties keep it, or a secret that it commits to, only in memory until the decision | It stops an edited disk. But a true recovery that is decided after a power cut then has no word, with the same harm. |
+| `recover` signs that an order is void, once its agent has called it off | It is sound as far as the agent is. It needs a new notice, and does nothing if the command has been stopped. |
+
+The first two trade a stop that needs malice for a wrong answer that needs none.
 
 ## What the new bounds cost
 

@@ -206,7 +206,7 @@ fn a_changed_program_claims_no_far_range() -> Checked {
         let seats =
             Vec::from_iter((ODD - 2..=ODD).rev().map(|m| ring.world.machines[m].status().unwrap().me));
         let roster = Roster::new(RosterInfo { epoch: 1 << 20, seats, lead: 0, ..(*true_roster).clone() });
-        let ballot = Ballot { round: 1, ..Ballot::first(true_roster.epoch) };
+        let ballot = Ballot { round: 100, ..Ballot::first(true_roster.epoch) };
         let (order, id) = (Order { span, ballot, tag: 1 }, Id::of_key(key.as_bytes()));
         let lies: [Message; 5] = [
             ToMember::Installed { span, roster: roster.clone() }.into(),

@@ -20,6 +20,23 @@ fn a_node_that_has_never_read_a_hot_key_goes_through_its_hub_from_the_first() ->
 }
 
 #[test]
+fn a_node_that_was_not_asked_answers_for_no_hub() -> Checked {
+    use ringkeep_core::wire::{ToEntry, Told};
+    let (mut ring, newcomer, _) = ring_with_a_hot_key()?;
+    ring.world.snare(0..newcomer, is!(Entry(Ask { .. })));
+    let get = ring.begin_get(newcomer, "k0");
+    ring.watch(get);
+    ring.run_for(50 * MS)?;
+    let asks = ring.world.lift_snares();
+    let Message::Entry(ToEntry::Ask { tag, .. }) = *asks[0].message() else { panic!("no hub was asked") };
+    let absence = ToEntry::Told { tag, told: Told::Value(None), is_hot: false, direct: None };
+    ring.world.send_as((asks[0].to + 1) % newcomer, newcomer, absence.into());
+    ring.world.deliver(asks);
+    assert!(matches!(ring.wait_for(&[get])?[0], Ok(ringkeep_core::Response::Value(Some(_)))));
+    Ok(())
+}
+
+#[test]
 fn a_node_that_joins_after_the_word_costs_the_members_one_round_and_then_goes_by_a_hub() -> Checked {
     let (mut ring, _, written) = ring_with_a_hot_key()?;
     let newcomer = ring.join_at(ring.world.machines[5].id().next(), 71);

@@ -55,6 +55,34 @@ fn a_member_that_lies_breaks_no_promise() {
     keep_every_promise(Twist::Liar, Measured { misses: 0, seeds: 300 }, &[Plight::Lied]);
 }
 
+/// What its rare failures are is in the journal's `what-an-odd-node-found`.
+fn bear_an_odd_node(twist: Twist, measured: Measured) {
+    let options = Options { twist: Some(twist), ..Options::default() };
+    let summary = campaign(0..SEEDS, &[], rayon::current_num_threads(), false, &options);
+    let misses: usize = summary.failures.values().map(|seeds| seeds.len()).sum();
+    assert!(summary.totals.plights.has(Plight::Lied), "{summary}");
+    assert!(
+        summary.failures.keys().all(|kind| !kind.contains("wrong answer where the odd node has no")),
+        "{summary}"
+    );
+    assert!(misses as u64 <= measured.misses_max(SEEDS), "{summary}");
+}
+
+#[test]
+fn a_disk_that_is_edited_in_any_row_stops_no_other_range() {
+    bear_an_odd_node(Twist::EditedDisk, Measured { misses: 1, seeds: 400 });
+}
+
+#[test]
+fn a_program_that_garbles_any_message_stops_no_other_range() {
+    bear_an_odd_node(Twist::Garbler, Measured { misses: 1, seeds: 100 });
+}
+
+#[test]
+fn a_program_that_sends_other_nodes_messages_stops_no_far_range() {
+    bear_an_odd_node(Twist::Mimic, Measured { misses: 0, seeds: 200 });
+}
+
 /// With no fresh seat the seal needs every member, and the one that restarts can't say what the orderer has sent it.
 #[test]
 fn a_restart_during_the_seal_that_ends_an_upgrade_stops_no_range() -> Checked {

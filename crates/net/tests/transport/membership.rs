@@ -483,6 +483,18 @@ async fn a_seed_whose_fellows_are_all_silent_still_admits() {
     assert_eq!(refusal(&ring.newcomer(&ring.invitation, |_| {}), &seed).await, None);
 }
 
+/// So a hash of that secret in the invitation would not tell it from a true seed.
+#[tokio::test]
+async fn stated_limit_a_revoked_member_that_keeps_apart_admits_with_the_true_secret() {
+    let ring = Ring::found();
+    let past = ring.join().await;
+    decree(&ring.authority, &ring.founder, Decree::ShutOut(Subject::Node(past.contact().id()))).unwrap();
+    let newcomer = ring.newcomer(&ring.authority.invite(FOR_EVER), |_| {});
+    assert_eq!(refusal(&newcomer, &past).await, None);
+    // With any other secret, it would be refused as of another ring.
+    assert_eq!(refusal(&newcomer, &ring.founder).await, None);
+}
+
 #[tokio::test]
 #[should_panic(expected = "OtherCount")]
 async fn known_issue_a_last_survivor_that_missed_a_raise_admits_with_a_later_invitation() {

@@ -86,6 +86,10 @@ impl Buckets {
             ControlFlow::Continue(())
         });
         let was_rebuilt = buckets.is_empty();
+        if !was_rebuilt {
+            // If an edit has removed it, its records are found not to match.
+            buckets.entry(Id::MIN).or_default();
+        }
         let as_of = if was_rebuilt { AsOf::salvage(rows, altered) } else { AsOf::new(rows, stamps) };
         let reserved = (0..RESERVED_KEYS).map(|index| Id::of_key(&reserved_key(index)));
         let reserved = reserved
