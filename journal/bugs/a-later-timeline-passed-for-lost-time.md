@@ -18,6 +18,7 @@ A postmark now tells the age of its timeline. One from the future of a later tim
 **Tests.** `neighbours_that_start_on_a_later_time_restart_no_sound_node`, which was an expected failure.
 
 The simulator's judge went on excusing any new run within 10 s of two timelines being told. That excuse is gone. It still excuses one within 10 s of a revert, as a run that takes its time from the reverted node has lost time too.
+Of 3,100 seeds, one failed for want of the excuse. In seed 2030 a packet from before a power cut came 8 s late, from the future of the new time, and a sound node began a new run. That is not mended.
 
 ## A slow answer left a newcomer ahead
 

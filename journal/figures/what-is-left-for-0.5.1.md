@@ -24,6 +24,14 @@ The promises gained two lines that a second reader called new limits: a cache st
 
 Several new tests were never seen to fail without their fixes, among them the transport's two of nodes that are off a roll, the story of a rolling restart, and the node's `a_get_that_arrives_during_a_pause…`, `an_overtaken_get…` and `many_connections_take_turns…`. [Those of erasing and of the commands](tests-of-erasing-without-their-fixes.md) now have been.
 
+## Refusals that the ring's clock still causes
+
+None of these was tried, and none loses a write.
+
+- A sound node that returns after its fellows have restarted breaks the time, which voids the writes in hand for its ranges. It could learn the present roster first.
+- A write is refused if its node had not heard of most of the key's members, or had missed them, as it arrived. After a cut, a member of a large ring asks only the first 64 absent nodes for the time, by reading. That may be part of the refusals below.
+- Two seeds of 0.5.0 had messages that fed on themselves. They no longer replay, and none of 3,100 later seeds had that.
+
 ## What the run of 20,000 left
 
 [It had no wrong answer](where-the-time-goes.md#the-fourth-run). None of these is traced:
