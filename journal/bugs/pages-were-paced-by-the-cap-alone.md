@@ -9,7 +9,7 @@
 | `export` of 10,000 records of 500 bytes | Exit 2 after 56 s, with 598 | All, in 24 s. The lines' floor is about 15 s. |
 | `follow --all` of 7 MB, with eight values of 500 KB | 5,091 of 6,008 after 100 s, and 24 MB sent | All, in 45 s, and 9 MB sent |
 
-Those are single runs of the finder's cases, on three cores of a crowded machine.
+Those are single runs of the finder's cases, on three cores of a crowded machine. Each then held in five more.
 
 **Cause.** Two halves fed each other. A sender read 2 s of its line for each page, and took on 5 s more. The asker waited by its own line's rate, and asked again. A feed's second poll was often answered `Later`, which ended the trip, so the first page was dropped when it came.
 

@@ -22,3 +22,7 @@ A gateway had a second refusal beside that limit, for lanes that their machine h
 Admission now says itself what held its line, and one function gives the limit. The rule is the same, so its gain is too.
 
 A limit of 0.3 s of output at all times would be simpler. But a site's whole load may wait while a new gateway's window opens, when it has served nothing: 68,000 a second for a round trip or two is over the 16,384. It was not tried.
+
+## Naming the gate
+
+No refusal said which of some 25 places had made it. `Failure::Overloaded` now has one of eight gates, which the message gives. The status, the code and the start of the text are as they were.

@@ -47,7 +47,7 @@ async fn read_any_key(node: &Handle, lookout: &Lookout, first: Option<Bytes>) ->
         match node.call(Request::Get { key: key.clone() }).await {
             Ok(_) => Some(key),
             // If busy nodes were taken out of service, the rest would be busier. But one that is cut off fills up too.
-            Err(Failure::Overloaded) => {
+            Err(Failure::Overloaded(_)) => {
                 while !lookout.take_served() {
                     sleep(SERVED_POLL).await;
                 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use ringkeep_core::{Answer, Failure, Rank, Request, Response, Version, Write};
+use ringkeep_core::{Answer, Failure, Gate, Rank, Request, Response, Version, Write};
 use ringkeep_node::{Deadline, Mailbox, Moment};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -285,7 +285,7 @@ impl Sequencer {
         let is_overdue = deadline.is_too_late();
         let must_queue = action.max_age_mut().is_none_or(|it| it.is_zero());
         if is_overdue || must_queue && self.service.node.is_too_busy_for(&deadline) {
-            let refusal = Err(if is_overdue { Failure::Overdue } else { Failure::Overloaded });
+            let refusal = Err(if is_overdue { Failure::Overdue } else { Failure::Overloaded(Gate::Line) });
             return self.answer(tag, &action, deadline, refusal);
         }
         let lane = *self.lane_of.entry(action.key().clone()).or_insert_with_key(|key| {
@@ -314,7 +314,7 @@ impl Sequencer {
     pub fn submit_bundle(&mut self, bundle: Bundle) {
         self.unanswered += bundle.writes.len();
         if self.service.node.is_too_busy_for(&bundle.deadline) {
-            return self.finish_bundle(bundle, Err(Failure::Overloaded), false);
+            return self.finish_bundle(bundle, Err(Failure::Overloaded(Gate::Line)), false);
         }
         self.bundled += bundle.writes.len();
         self.bundles.push_back(bundle);
@@ -469,14 +469,18 @@ impl Sequencer {
                     (self.writing_bytes - bytes, self.bundled - work.bundled())
             }
         }
-        self.write_window.note(bytes, took, answer.is_ok(), serial <= self.crowded_after);
+        let is_served = match &answer {
+            Ok(Response::Bundle(answers)) => answers.iter().any(Result::is_ok),
+            answer => answer.is_ok(),
+        };
+        self.write_window.note(bytes, took, is_served, serial <= self.crowded_after);
         if self.running.is_empty() {
             self.write_window.note_oldest(Duration::ZERO);
         }
-        if answer.is_ok() && took > STUCK_AFTER / 2 {
+        if is_served && took > STUCK_AFTER / 2 {
             self.slowly_served_at = now;
         }
-        self.note_end(since, now, answer.is_ok());
+        self.note_end(since, now, is_served);
         self.has_read_a_value |= value_bytes(&answer) > 0;
         self.value_bytes = value_bytes(&answer).max(self.value_bytes - self.value_bytes / 8);
         // It has waited in vain for a line that this client's other values fill, and those make room as they end.
@@ -487,7 +491,7 @@ impl Sequencer {
             Work::Lane(at) => at,
             Work::Bundle(bundle) => return self.finish_bundle(*bundle, answer, was_crowded),
         };
-        let is_crowded_out = was_crowded && answer == Err(Failure::Overloaded);
+        let is_crowded_out = was_crowded && matches!(answer, Err(Failure::Overloaded(_)));
         let mut steps = self.lanes.get_mut(at).into_iter().flat_map(|lane| &mut lane.steps);
         if let Some(step) =
             steps.find(|step| matches!(step.state, State::Running { serial: own } if own == serial))
@@ -524,7 +528,7 @@ impl Sequencer {
         for ((tag, action), answer) in bundle.share(answer) {
             self.service.lookout.note(action.key(), &answer);
             match answer {
-                Err(Failure::Overloaded) if may_wait => writes.push((tag, action)),
+                Err(Failure::Overloaded(_)) if may_wait => writes.push((tag, action)),
                 answer => self.answer(tag, &action, deadline, answer),
             }
         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ringkeep_core::{
-    Answer, Change, Condition, Failure, KEY_LEN_MAX, PAGE_LEN_MAX, Request, Response, VALUE_LEN_MAX, Write,
+    Answer, Change, Condition, Failure, Gate, KEY_LEN_MAX, PAGE_LEN_MAX, Request, Response, VALUE_LEN_MAX,
+    Write,
 };
 use ringkeep_node::{Deadline, Handle, Moment};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -159,13 +160,13 @@ impl Service {
         let must_queue = request.is_for_records() && !matches!(request, Request::Aged { .. });
         let is_too_busy = || must_queue && self.node.is_too_busy_for(&deadline);
         if is_too_busy() && !Box::pin(self.lobby.wait(deadline, is_too_busy)).await {
-            return Err(Failure::Overloaded);
+            return Err(Failure::Overloaded(Gate::Line));
         }
         let &Request::Scan { limit, keys_only, .. } = request else { return Ok(None) };
         let record_len = KEY_LEN_MAX + if keys_only { 0 } else { VALUE_LEN_MAX };
         let len = (limit as usize * record_len).min(PAGE_LEN_MAX + record_len);
         let room = timeout(deadline.begin_by.left(), self.page_room.acquire_many(len as u32)).await;
-        room.ok().and_then(Result::ok).map(Some).ok_or(Failure::Overloaded)
+        room.ok().and_then(Result::ok).map(Some).ok_or(Failure::Overloaded(Gate::Port))
     }
 }
 

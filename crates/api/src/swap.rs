@@ -4,7 +4,7 @@
 //! A short one comes back with the write, which takes effect on any short value, so that rivals can't starve it.
 
 use ringkeep_core::{
-    Answer, Condition, Failure, Record, Request, Response, VALUE_LEN_MAX, Version, Write, Written,
+    Answer, Condition, Failure, Gate, Record, Request, Response, VALUE_LEN_MAX, Version, Write, Written,
 };
 
 use crate::memory::{Lease, Pool};
@@ -74,7 +74,7 @@ impl Swap {
         let (may_hold, mut lease) =
             (pool.is_roomy_for_old_values() || pool.debt().bytes <= DEBT_MAX, pool.lease());
         if !may_hold || !lease.resize(old.value.len()) {
-            return Some(Err(Failure::Overloaded));
+            return Some(Err(Failure::Overloaded(Gate::Port)));
         }
         *self = Swap::WritingOver { old, _lease: lease };
         None

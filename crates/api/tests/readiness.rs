@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::Parser;
 use futures_util::future::join_all;
 use ringkeep_api::{Args, Server};
-use ringkeep_core::{Answer, Failure, Id, Request, Response};
+use ringkeep_core::{Answer, Failure, Gate, Id, Request, Response};
 use ringkeep_node::{Command, Handle};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -65,8 +65,9 @@ async fn a_node_is_ready_while_any_sixteenth_of_the_ring_serves() {
 #[tokio::test]
 async fn a_node_that_sheds_load_is_ready_only_if_it_serves_some() {
     for (key, expected) in [("served", 200), ("shed", 503)] {
-        let addr =
-            start(|key| if key == b"served" { Ok(Response::Value(None)) } else { Err(Failure::Overloaded) });
+        let addr = start(|key| {
+            if key == b"served" { Ok(Response::Value(None)) } else { Err(Failure::Overloaded(Gate::Line)) }
+        });
         let client = tokio::spawn(async move {
             loop {
                 status(addr, &format!("/v1/keys/{key}")).await;

@@ -6,7 +6,7 @@ mod common;
 use std::time::{Duration, Instant};
 
 use common::{exchange, start};
-use ringkeep_core::{Boot, Failure, Record, Response, Version, Written};
+use ringkeep_core::{Boot, Failure, Gate, Record, Response, Version, Written};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::sleep;
 
@@ -103,7 +103,7 @@ async fn a_batchs_bundles_begin_a_few_at_a_time_and_again_if_they_are_crowded_ou
         for (writes, reply) in std::mem::take(&mut ports.archive.lock().unwrap().bundles) {
             answered += 1;
             let served = Response::Bundle(vec![Ok(Response::Written(written.clone())); writes]);
-            reply.send(if answered == 2 { Err(Failure::Overloaded) } else { Ok(served) });
+            reply.send(if answered == 2 { Err(Failure::Overloaded(Gate::Uplink)) } else { Ok(served) });
         }
         sleep(Duration::from_millis(1)).await;
     }

@@ -8,8 +8,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, CannotLeave, Contact, Doubts, Failure, Id, Line, Peer, RecoveryOrder, Release, Request, Response,
-    Span, codec, is_reserved,
+    Answer, CannotLeave, Contact, Doubts, Failure, Gate, Id, Line, Peer, RecoveryOrder, Release, Request,
+    Response, Span, codec, is_reserved,
 };
 use ringkeep_net::{Acquaintance, Decree, Ledger, Notice, Subject, Unauthorized};
 use tokio::sync::mpsc::error::TrySendError;
@@ -266,7 +266,7 @@ impl Handle {
             Some(command) => match self.commands.try_send(command) {
                 Ok(()) if changes_something => Failure::OutcomeUnknown,
                 Ok(()) => Failure::Unavailable,
-                Err(TrySendError::Full(_)) => Failure::Overloaded,
+                Err(TrySendError::Full(_)) => Failure::Overloaded(Gate::Line),
                 Err(TrySendError::Closed(_)) => Failure::Stopping,
             },
         }
@@ -518,7 +518,7 @@ mod tests {
     async fn only_a_write_that_was_queued_can_have_an_unknown_outcome() {
         let (handle, inbox) = Handle::new(DEADLINE);
         let mut queued: Vec<_> = (0..QUEUED_MAX).map(|_| handle.call(delete())).collect();
-        assert_eq!(handle.call(delete()).await, Err(Failure::Overloaded));
+        assert_eq!(handle.call(delete()).await, Err(Failure::Overloaded(Gate::Line)));
         drop(inbox);
         assert_eq!(queued.remove(0).await, Err(Failure::OutcomeUnknown));
         assert_eq!(handle.call(delete()).await, Err(Failure::Stopping));

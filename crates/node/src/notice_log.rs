@@ -59,7 +59,7 @@ fn notices_in(page: Option<&Record>) -> Vec<Notice> {
 
 fn is_passing(failure: Failure) -> bool {
     use Failure::*;
-    matches!(failure, Unavailable | OutcomeUnknown | Overloaded | Overdue | NotJoined)
+    matches!(failure, Unavailable | OutcomeUnknown | Overloaded(_) | Overdue | NotJoined)
 }
 
 impl<'a> NoticeLog<'a> {

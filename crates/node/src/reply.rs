@@ -105,7 +105,7 @@ impl Mailbox {
 
 #[tokio::test]
 async fn a_mailbox_wakes_its_reader_for_an_answer_and_for_a_reply_that_is_dropped() {
-    let (mailbox, refusal) = (Mailbox::default(), Err(ringkeep_core::Failure::Overloaded));
+    let (mailbox, refusal) = (Mailbox::default(), Err(ringkeep_core::Failure::Unavailable));
     for (number, answer) in [(7, Some(refusal)), (8, None)] {
         let (reply, sent) = (mailbox.reply_to(number, Moment::now()), answer.clone());
         tokio::spawn(async move { sent.map(|answer| reply.send(answer)) });

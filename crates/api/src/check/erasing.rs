@@ -60,7 +60,7 @@ async fn see_through(node: &Handle, to: Contact, erasure: &Erasure) -> Outcome {
             Ok(ErasureState::Refused) => return Outcome::Refused,
             Ok(ErasureState::Working) => silences = 0,
             // This node's own refusal to ask says nothing of the other.
-            Err(Failure::Overloaded) => {}
+            Err(Failure::Overloaded(_)) => {}
             Err(_) if silences + 1 == SILENCES_MAX => return Outcome::Silent,
             Err(_) => silences += 1,
         }

@@ -32,7 +32,7 @@ const GATEWAY_SILENCE_SECONDS_MAX: u32 = 120;
 async fn inspect(node: Handle, other: Option<Contact>) -> Answer {
     loop {
         match node.call(Request::Inspect(other)).await {
-            Err(Failure::Overloaded) => sleep(BUSY_PAUSE).await,
+            Err(Failure::Overloaded(_)) => sleep(BUSY_PAUSE).await,
             answer => return answer,
         }
     }

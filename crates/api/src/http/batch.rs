@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
 use bytes::Bytes;
-use ringkeep_core::{Answer, Change, Condition, Failure, Members, Record, VALUE_LEN_MAX, Written};
+use ringkeep_core::{Answer, Change, Condition, Failure, Gate, Members, Record, VALUE_LEN_MAX, Written};
 use ringkeep_json::{
     BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPatch, BatchPut, BatchReply, Blob, Delete, KeyPatch,
     Outcome, Put, Value,
@@ -78,7 +78,7 @@ pub(super) async fn get(
         }
         if !lease.resize(held + record.value.len()) {
             service.metrics.count_refused(Operation::Get, 1);
-            return Err(Failure::Overloaded.into());
+            return Err(Failure::Overloaded(Gate::Port).into());
         }
         (held, weighed) = (held + record.value.len(), weighed + weight(&record));
         if weighed > REPLY_VALUE_BYTES_MAX {
@@ -216,7 +216,7 @@ fn put_action(put: Put, tries: Tries) -> Result<Action, Refusal> {
 
 fn refuse_all(service: &Service, actions: impl Iterator<Item = Result<Action, Refusal>>) -> Refusal {
     actions.flatten().for_each(|action| service.metrics.count_refused(action.operation(), 1));
-    Failure::Overloaded.into()
+    Failure::Overloaded(Gate::Port).into()
 }
 
 fn poll_answer(

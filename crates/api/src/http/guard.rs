@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::service::Service as _;
-use ringkeep_core::{Failure, VALUE_LEN_MAX};
+use ringkeep_core::{Failure, Gate, VALUE_LEN_MAX};
 use ringkeep_json::fence::UNTIL_HEADER;
 use ringkeep_json::tries::IDEMPOTENCY_KEY_HEADER;
 use ringkeep_json::{BATCH_BODY_MAX, BATCH_ITEMS_MAX, LINEAGE_HEADER};
@@ -395,7 +395,7 @@ async fn lease_reply(
     let expiry = call.deadline.answer_by;
     let overloaded = || {
         count_refusal(port, &head.method, head.uri.path(), body);
-        Refusal::from(Failure::Overloaded)
+        Refusal::from(Failure::Overloaded(Gate::Port))
     };
     while !lease.resize_if_next(size(&response)) {
         let wanted = size(&response);

@@ -6,7 +6,7 @@ use axum::body::HttpBody;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use ringkeep_core::Failure;
+use ringkeep_core::{Failure, Gate};
 use ringkeep_node::Moment;
 use tokio::time::timeout;
 
@@ -102,7 +102,7 @@ impl Inbound {
                         false => lease.resize_if_next(whole),
                     };
                     if !has_had_turn {
-                        return Err(Failure::Overloaded.into());
+                        return Err(Failure::Overloaded(Gate::Port).into());
                     }
                 }
                 waited = waited.max(arrived.elapsed());

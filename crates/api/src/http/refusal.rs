@@ -72,7 +72,7 @@ impl From<Failure> for Refusal {
             Failure::ValueLength => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Failure::NotJoined => (not_applied, "not_joined"),
             Failure::TooFewHosts => (not_applied, "too_few_hosts"),
-            Failure::Overloaded => (not_applied, "overloaded"),
+            Failure::Overloaded(_) => (not_applied, "overloaded"),
             Failure::Overdue => (not_applied, "overdue"),
             Failure::Unavailable => (not_applied, "unavailable"),
             Failure::SlowLine => (not_applied, SLOW_LINE),

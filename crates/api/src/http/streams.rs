@@ -16,7 +16,7 @@ use futures_util::{FutureExt, StreamExt};
 use h2::server::{Builder, SendResponse};
 use h2::{Reason, RecvStream};
 use http_body_util::BodyExt;
-use ringkeep_core::{Failure, VALUE_LEN_MAX};
+use ringkeep_core::{Failure, Gate, VALUE_LEN_MAX};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep, timeout};
@@ -225,7 +225,7 @@ impl Stream {
         // The reply to a write can't be asked for again, so that falls back on the pool.
         if uncovered > 0 && guard::right_needed(&method, path) < Right::Write {
             guard::count_refusal(port, &method, path, &[]);
-            (response, uncovered) = (Refusal::from(Failure::Overloaded).into_response(), 0);
+            (response, uncovered) = (Refusal::from(Failure::Overloaded(Gate::Port)).into_response(), 0);
         }
         let (mut head, body) = response.into_parts();
         let mut body = body.collect().await.expect("every reply is in memory").to_bytes();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::{BufMut, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ringkeep_core::{Failure, VALUE_LEN_MAX};
+use ringkeep_core::{Failure, Gate, VALUE_LEN_MAX};
 use ringkeep_node::Moment;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Sleep, sleep};
@@ -159,9 +159,9 @@ impl Connection {
         if !has_memory {
             if self.parser.abandon() {
                 self.needs_input = false;
-                self.push(Plan::Reply(Failure::Overloaded.into()), Moment::now());
+                self.push(Plan::Reply(Failure::Overloaded(Gate::Port).into()), Moment::now());
             } else {
-                self.quit(format!("TRYAGAIN {}", Failure::Overloaded));
+                self.quit(format!("TRYAGAIN {}", Failure::Overloaded(Gate::Port)));
             }
             return Ok(true);
         }
@@ -274,7 +274,7 @@ impl Connection {
             && !self.client.pool.expect_old_values()
         {
             self.service.metrics.count_refused(actions[0].operation(), 1);
-            return self.push(Plan::Reply(Failure::Overloaded.into()), arrived);
+            return self.push(Plan::Reply(Failure::Overloaded(Gate::Port).into()), arrived);
         }
         (self.turn, self.waited) = (Turn::Unused, Duration::ZERO);
         if self.session.permit.right > Right::None {

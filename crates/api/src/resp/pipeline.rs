@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ringkeep_core::{
-    Answer, Condition, Failure, Request, Response, SHORT_VALUE_LEN_MAX, VALUE_LEN_MAX, Written,
+    Answer, Condition, Failure, Gate, Request, Response, SHORT_VALUE_LEN_MAX, VALUE_LEN_MAX, Written,
 };
 use ringkeep_node::Moment;
 
@@ -151,7 +151,12 @@ impl Pipeline {
                     if actions.len() == 1 && reserved == 0 { Lease::take_over } else { Lease::resize };
                 if !lease(&mut self.lease, self.held_bytes + bytes) {
                     actions.iter().for_each(|it| self.service.metrics.count_refused(it.operation(), 1));
-                    return self.push(Plan::Reply(Failure::Overloaded.into()), dialect, permit, arrived);
+                    return self.push(
+                        Plan::Reply(Failure::Overloaded(Gate::Port).into()),
+                        dialect,
+                        permit,
+                        arrived,
+                    );
                 }
                 let mut gathering = Gathering::new(shape, actions.len(), deadline);
                 gathering.question = question;
@@ -225,7 +230,7 @@ impl Pipeline {
                 } else {
                     gathering.note_no_room(slot.bytes + len);
                     self.sequencer.abandon(number);
-                    part = Err(Failure::Overloaded);
+                    part = Err(Failure::Overloaded(Gate::Port));
                 }
             }
             if let Ok(part) = &part {
@@ -287,7 +292,7 @@ async fn get_in_turn(service: Arc<Service>, mut lease: Lease, get: Request, arri
         let answer = service.node.call_by(get, deadline).await;
         return Shape::Value.part(answer).unwrap_or_else(Reply::from);
     }
-    Failure::Overloaded.into()
+    Failure::Overloaded(Gate::Port).into()
 }
 
 /// A [swap](crate::swap) finds room for a long one itself.

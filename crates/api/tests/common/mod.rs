@@ -9,7 +9,8 @@ use bytes::Bytes;
 use clap::Parser;
 use ringkeep_api::{Args, Server, StartError};
 use ringkeep_core::{
-    Answer, Ballot, Boot, Change, Failure, Id, Page, Rank, Record, Request, Response, Version, Write, Written,
+    Answer, Ballot, Boot, Change, Failure, Gate, Id, Page, Rank, Record, Request, Response, Version, Write,
+    Written,
 };
 use ringkeep_node::{Command, Handle, Inbox};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -59,7 +60,7 @@ impl Archive {
             _ if request.key().is_some_and(|key| key.starts_with(b"refused")) => Err(Failure::Unavailable),
             Request::Write(Write { key, .. }) if key.starts_with(b"unknown") => Err(Failure::OutcomeUnknown),
             Request::Write(Write { change: Change::Put(value), .. }) if value == "refused" => {
-                Err(Failure::Overloaded)
+                Err(Failure::Overloaded(Gate::Line))
             }
             Request::Write(Write { change: Change::Put(value), .. }) if value == "unknown" => {
                 Err(Failure::OutcomeUnknown)

@@ -15,7 +15,7 @@ use crate::context::ring_clock::Due;
 use crate::serve::Env;
 use crate::serve::stuck::{Load, Stuck};
 use crate::serve::write::Target;
-use crate::types::{Failure, Hold, Id, Request, Ticket, ms};
+use crate::types::{Failure, Gate, Hold, Id, Request, Ticket, ms};
 use crate::wire::Class;
 
 /// The window holds what the ring finishes in this time and so many round trips.
@@ -208,7 +208,7 @@ impl Admission {
         let may_transfer = || occupants[Room::Transfers as usize] < few + env.ring.listed_peer_count();
         let room = match (&queued.request, key) {
             (Request::Write(_), _) if writes >= env.cx.config.requests_max / KEY_PARTS => {
-                return Err(Failure::Overloaded);
+                return Err(Failure::Overloaded(Gate::Key));
             }
             (_, Some(id)) if self.stuck.take(env, id, load)? => Room::StuckRange,
             (Request::Write(_), _)
@@ -251,7 +251,7 @@ impl Admission {
             return Ok(());
         }
         if self.line(queued.arrived).is_too_long(queued.deadline - queued.arrived) {
-            return Err(Failure::Overloaded);
+            return Err(Failure::Overloaded(Gate::Line));
         }
         self.leaders.extend(kind.map(|kind| (kind, (queued.ticket, queued.deadline))));
         self.held_len += value_len(&queued.request);
@@ -353,7 +353,7 @@ impl Admission {
         let arrived = first.arrived;
         self.keep_period(env);
         if now >= begin_by {
-            return self.pop(Decision::Refuse(Failure::Overloaded));
+            return self.pop(Decision::Refuse(Failure::Overloaded(Gate::Line)));
         }
         match key.map(|id| self.stuck.take(env, id, load)) {
             Some(Ok(true)) => return self.start(env, key, Room::StuckRange),

@@ -391,8 +391,8 @@ pub enum Failure {
          --host to each machine of a LAN or VPN, or run a lone node, with --replicas 1 and no --join"
     )]
     TooFewHosts,
-    #[error("too many requests are in flight; slow down and try again")]
-    Overloaded,
+    #[error("too many requests are in flight, and {0}; slow down and try again")]
+    Overloaded(super::Gate),
     #[error(
         "the request waited too long for this node, and was not begun; send it again, with fewer ahead of it on its connection"
     )]

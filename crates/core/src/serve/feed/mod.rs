@@ -21,8 +21,8 @@ use self::queue::Spans;
 use super::Env;
 use crate::context::pace::RealTime;
 use crate::types::{
-    Answer, Changes, Cursor, Event, Failure, FeedRefusal, FeedStart, Follow, Id, Interest, Lineage, Record,
-    Response, Since, Span, Ticket, Time, ms, secs,
+    Answer, Changes, Cursor, Event, Failure, FeedRefusal, FeedStart, Follow, Gate, Id, Interest, Lineage,
+    Record, Response, Since, Span, Ticket, Time, ms, secs,
 };
 
 /// A lap takes so long for each node of the ring, within these bounds. Each costs a volunteer a round of heartbeats.
@@ -166,7 +166,7 @@ impl Feed {
             return None;
         }
         if !self.make_room(env) && !self.turn_one_out(env, follow.client) {
-            return Some(Err(Failure::Overloaded));
+            return Some(Err(Failure::Overloaded(Gate::Followers)));
         }
         let (given, owed) = self.frontier(&follow);
         let owed = owed.filter(|_| follow.continues).unwrap_or_else(|| Spans::from_iter([Span::ALL.range()]));
@@ -221,7 +221,7 @@ impl Feed {
         let most = by_client.into_values().max_by_key(Vec::len).filter(|most| most.len() > own + 1);
         let Some((id, ticket)) = most.and_then(|mut most| most.pop()) else { return false };
         self.sessions.remove(&id);
-        env.cx.events.push_back(Event::Answer(ticket, Err(Failure::Overloaded)));
+        env.cx.events.push_back(Event::Answer(ticket, Err(Failure::Overloaded(Gate::Followers))));
         true
     }
 

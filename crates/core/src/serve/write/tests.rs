@@ -5,8 +5,8 @@ use crate::context::pace::RealTime;
 use crate::context::uplink::{Outflow, Unsent, Way};
 use crate::serve::bench::{Bench, KEY, node, report, route};
 use crate::types::{
-    Answer, Ballot, Birth, Boot, Change, Failure, Response, Roster, Sender, Span, Tick, TickBounds, Time,
-    Vote, Warrant, Write, Written, ms, secs,
+    Answer, Ballot, Birth, Boot, Change, Failure, Gate, Response, Roster, Sender, Span, Tick, TickBounds,
+    Time, Vote, Warrant, Write, Written, ms, secs,
 };
 use crate::wire::{Command, Expiry, Message, Outcome, Report, Route, Submit, ToMember, ToOrderer};
 
@@ -119,7 +119,7 @@ fn a_put_that_cannot_leave_in_time_is_refused_at_once_and_never_sent() {
         let change = Change::Put(vec![u8::from(is_refused); len].into());
         let write = Write::new(KEY.into(), change, Vec::new());
         case.forwards.begin(&mut case.bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
-        assert_eq!(case.forwards.poll(), failed(Failure::Overloaded).filter(|_| is_refused));
+        assert_eq!(case.forwards.poll(), failed(Failure::Overloaded(Gate::Uplink)).filter(|_| is_refused));
         assert_eq!(case.bench.sent().is_empty(), is_refused);
     }
 }
@@ -142,7 +142,7 @@ fn a_put_waits_a_while_for_a_rate_that_is_unsure() {
         case.bench.cx.uplink.values.rate *= if is_faster { 10 } else { 1 };
         case.bench.go_to(case.forwards.next_timer());
         case.forwards.handle_timer(&mut case.bench.env());
-        assert_eq!(case.forwards.poll(), failed(Failure::Overloaded).filter(|_| !is_faster));
+        assert_eq!(case.forwards.poll(), failed(Failure::Overloaded(Gate::Uplink)).filter(|_| !is_faster));
         assert_eq!(case.bench.sent().is_empty(), !is_faster);
     }
 }
@@ -163,7 +163,7 @@ fn a_busy_orderer_is_asked_ever_less_often_and_the_write_ends_as_not_applied() {
         case.forwards.handle_timer(&mut case.bench.env());
         submit = case.submit().unwrap();
     };
-    assert_eq!(Some(end), failed(Failure::Overloaded));
+    assert_eq!(Some(end), failed(Failure::Overloaded(Gate::Orderer)));
     assert!(gaps[0] >= ms(100) && gaps[3] >= ms(600) && gaps.len() < 10, "{gaps:?}");
 }
 
@@ -189,11 +189,11 @@ fn a_write_that_is_put_off_has_one_last_try_unless_its_node_has_many() {
             case.forwards.begin(&mut case.bench.env(), (), write, RealTime::default() + secs(18));
         }
         let mut end = case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 });
-        assert_eq!(end, failed(Failure::Overloaded).filter(|_| !has_last_try));
+        assert_eq!(end, failed(Failure::Overloaded(Gate::Orderer)).filter(|_| !has_last_try));
         if others == 0 {
             submit = try_again(&mut case);
             end = case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 });
-            assert_eq!(end, failed(Failure::Overloaded));
+            assert_eq!(end, failed(Failure::Overloaded(Gate::Orderer)));
         }
     }
 }

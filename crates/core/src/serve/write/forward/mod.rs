@@ -25,7 +25,7 @@ use crate::serve::Env;
 use crate::serve::agenda::Timed;
 use crate::serve::arrivals::ComingPage;
 use crate::serve::search::Search;
-use crate::types::{Answer, Contact, Failure, Id, Sender, Time, ms};
+use crate::types::{Answer, Contact, Failure, Gate, Id, Sender, Time, ms};
 use crate::wire::{Class, Command};
 
 const RETRY_MAX: Duration = ms(500);
@@ -152,7 +152,11 @@ impl Forward {
             (self.state, self.began) = (State::Seeking { refuser: None, vouched: None }, env.cx.now);
             return self.seek(env);
         }
-        if env.cx.uplink.is_rate_unsure { self.hold(env) } else { self.give_up(env, Failure::Overloaded) }
+        if env.cx.uplink.is_rate_unsure {
+            self.hold(env)
+        } else {
+            self.give_up(env, Failure::Overloaded(Gate::Uplink))
+        }
     }
 
     fn enter(&mut self, state: State) {
@@ -166,7 +170,7 @@ impl Forward {
         if env.cx.pace.real_now() < self.hold_until || self.resends.is_stranded() {
             Step::Waiting
         } else {
-            self.give_up(env, Failure::Overloaded)
+            self.give_up(env, Failure::Overloaded(Gate::Uplink))
         }
     }
 

@@ -10,7 +10,7 @@ use crate::serve::arrivals::ComingPage;
 use crate::serve::write::attempt::Attempt;
 use crate::serve::write::scans;
 use crate::serve::write::target::Target;
-use crate::types::{Failure, Id, Response, Sender, Vote, Written, kept, ms};
+use crate::types::{Failure, Gate, Id, Response, Sender, Vote, Written, kept, ms};
 use crate::wire::{Command, Outcome};
 
 /// With no more under way, a write is no part of a flood. A cut leaves a few dozen waiting under a light load.
@@ -150,7 +150,11 @@ impl Forward {
             (wait, self.has_had_last_try) = (asked.max(spare * 2 / 3), true);
         }
         (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
-        if wait >= spare && !is_stranded { self.give_up(env, Failure::Overloaded) } else { Step::Waiting }
+        if wait >= spare && !is_stranded {
+            self.give_up(env, Failure::Overloaded(Gate::Orderer))
+        } else {
+            Step::Waiting
+        }
     }
 
     /// If new dates are no help, some clock has to be put right first, or to move on.
