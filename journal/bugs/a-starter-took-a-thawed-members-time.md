@@ -18,20 +18,21 @@ A poll that moved the clock by over 0.5 s, with fewer hosts than a quorum, made 
 A test of that change broke it within ten minutes. Two nodes that started together counted each other as hosts, and two thawed members did as well. By reading, a quorum of any other range also ended the doubt.
 **No count of peers can bear a time out, since any of them may have been frozen.** The only witness that the promise lets a node rely on is its own clock.
 
-| option | verdict |
-| --- | --- |
-| Age nothing in a run until the key's quorum has answered it | An idle node that is first used in an outage would refuse, which is when these gets matter most. |
-| Add each step back to every age | A ring whose time lags the wall clocks by a minute would never again serve an age under that. |
-| Add it only for states from before the time that the node left | Chosen. A later state was vouched after the step, so no earlier freeze can hide in it. |
+## The second, which failed too
+
+A step back was added to the age of every state from before it (20675384). That took the wall clock for the ring's time, and the entry called what was left a limit on the asked node's clock.
+The next test refuted that. A founder's clock had been two minutes fast, so the ring's time led every right wall clock. The starter then stepped 90 s forward where 120 s were due, and noted nothing.
 
 ## The fix
 
-The clock remembers what it showed at its last step back of over 0.5 s, and how far it is now behind that time. A state from before then is aged by the time that was left. Steps forward use the lead up.
-Hearsay is deleted. Members and hubs answer other nodes as before, since those count by their own clocks. The rule only adds to ages, so it was not model-checked.
+A clock that steps back by over 0.5 s, or is first set that far from its wall clock, **can't tell the age of any state from before**, and gives none to its own clients. A state that is vouched later hides no earlier freeze.
+Members and hubs answer other nodes as before, since those count by their own clocks. The rule only refuses, so it was not model-checked.
 
-**It costs** a node whose wall clock leads the ring's time its short ages, for as long after a start as that lead is. Such gets become plain ones, and in an outage need an age that covers the lead.
-A starter whose own wall clock lags the ring's time can't see that much of a freeze. That is the limit on the clock of the node that is asked.
+To age nothing in a run until the key's quorum has answered was weighed too. An idle node that is first used in an outage would then refuse, which is when these gets matter most.
+
+**It costs** a node that starts during an outage, with a wall clock that differs from the ring's time, the answers for the ranges that are down. One whose wall clock leads gives only plain gets for as long after its start as that lead is.
+By reading, one coincidence is left: the ring's time leads the starter's wall clock by just what the thawed member missed, to within 0.5 s. Saving that lead would end it for a node that restarts, and is not built.
 
 ## The test
 
-`a_reader_that_restarts_beside_a_thawed_member_counts_no_age_by_its_time` fails without the clause `a-step-back-makes-no-state-younger`.
+`a_reader_that_restarts_beside_a_thawed_member_counts_no_age_by_its_time` has the reader's wall clock right, 10 s behind and 35 s behind. It fails without the clause `a-step-leaves-old-ages-unknown`.

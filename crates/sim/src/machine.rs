@@ -28,6 +28,8 @@ pub struct Machine {
     /// It has no label, even where the others have.
     pub is_unlabelled: bool,
     pub gateway: bool,
+    /// When it starts.
+    pub wall_clock_lag: Micros,
     /// What its next run says that it is.
     pub release: Release,
     /// The notices of the switch don't reach it.
@@ -83,6 +85,7 @@ impl Machine {
             host,
             is_unlabelled: false,
             gateway: false,
+            wall_clock_lag: 0,
             release: Release::CURRENT,
             disk: Disk::default(),
             fate: Fate::Present,

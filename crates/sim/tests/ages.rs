@@ -314,10 +314,15 @@ fn altered_rows_and_memory_are_never_served() -> Checked {
     Ok(())
 }
 
-/// The reader takes its time from the one member in reach, which has missed 30 s.
 #[test]
 fn a_reader_that_restarts_beside_a_thawed_member_counts_no_age_by_its_time() -> Checked {
+    [0, 10 * SECOND, 35 * SECOND].into_iter().try_for_each(restart_beside_a_thawed_member)
+}
+
+/// The reader takes its time from the one member in reach, which has missed 30 s.
+fn restart_beside_a_thawed_member(wall_clock_lag: ringkeep_sim::Micros) -> Checked {
     let (mut ring, key) = vouched_ring()?;
+    ring.world.machines[READER].wall_clock_lag = wall_clock_lag;
     let old = ring.version(READER, &key)?;
     ring.world.cuts = vec![Cut::Apart(vec![READER, 2])];
     ring.world.freeze(2);

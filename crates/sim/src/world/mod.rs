@@ -412,7 +412,8 @@ impl World {
         machine.disk.set_cold(self.settings.cold_reads && boot.0.is_multiple_of(2));
         match Node::new(config, machine.disk.store(), machine.clock.read(self.now)) {
             Ok(mut node) => {
-                let wall_clock = self.now + self.rng.u64(..=self.settings.wall_clock_error);
+                let wall_clock =
+                    self.now + self.rng.u64(..=self.settings.wall_clock_error) - machine.wall_clock_lag;
                 node.set_wall_clock(machine.clock.read(self.now), Duration::from_micros(wall_clock));
                 machine.process = Some(Process {
                     leaving: node.has_left(),

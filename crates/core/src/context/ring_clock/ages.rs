@@ -2,42 +2,30 @@
 
 use std::time::Duration;
 
-use super::TOLERANCE;
+use super::{RingClock, TOLERANCE};
 use crate::context::Context;
 use crate::rules::ages::{Now, Since};
 use crate::rules::lateness::LEAD_UNHEEDED_MICROS;
 use crate::types::{Contact, Record, kept, ms};
 use crate::wire::{AsOf, Content, Glimpse, Peek, RingTime};
 
-/// The time that a clock has left for its peers' earlier one. They may all have been frozen, so it still ages old states.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct OwnTime {
-    /// What it showed at its last long step back. No state from then on can have been frozen before that.
-    left_at: Option<RingTime>,
-    lead_micros: u64,
-}
-
-impl OwnTime {
-    pub fn note_step(&mut self, from: RingTime, by: i64) {
-        if by < -LEAD_UNHEEDED_MICROS {
-            self.left_at = Some(RingTime(from.0.wrapping_add(self.lead_micros)));
+impl RingClock {
+    /// A clock that leaves its own time can't tell what its peers have missed, as they may all have been frozen.
+    /// But a state that is vouched after the step hides no earlier freeze.
+    pub(super) fn forget_ages(&mut self, from: RingTime, by: i64) {
+        let is_unfounded = by < 0 || !self.is_set || self.ages_from.is_some();
+        if is_unfounded && by.saturating_abs() > LEAD_UNHEEDED_MICROS {
+            let later = RingTime(from.0.wrapping_add_signed(by.max(0)));
+            self.ages_from = Some(self.ages_from.map_or(later, |it| it.or_later(later)));
         }
-        if self.left_at.is_some() {
-            self.lead_micros = self.lead_micros.saturating_add_signed(by.saturating_neg());
-        }
-    }
-
-    fn lead_for(self, as_of: RingTime) -> u64 {
-        let is_older = self.left_at.is_some_and(|it| it.lead_over(as_of) > 0);
-        if is_older && kept("a-step-back-makes-no-state-younger") { self.lead_micros } else { 0 }
     }
 }
 
 impl Context {
-    /// The age that this node's own client is told, if that is within `max_age`.
-    pub fn age_for_client(&self, since: Since, max_age: Duration, mut now: Now) -> Option<Duration> {
-        now.ring.time.0 = now.ring.time.0.wrapping_add(self.ring_clock.own_time.lead_for(since.as_of.time));
-        since.age_within(max_age, now)
+    /// The age that this node's own client is told, if that is known and within `max_age`.
+    pub fn age_for_client(&self, since: Since, max_age: Duration, now: Now) -> Option<Duration> {
+        let is_unknown = self.ring_clock.ages_from.is_some_and(|it| it.lead_over(since.as_of.time) > 0);
+        since.age_within(max_age, now).filter(|_| !is_unknown || !kept("a-step-leaves-old-ages-unknown"))
     }
 
     /// The earliest that the ring's time can be, if this node is sure of it.

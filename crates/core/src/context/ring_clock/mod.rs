@@ -13,7 +13,6 @@ mod warnings;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::ages::OwnTime;
 use self::agreements::Agreements;
 pub(crate) use self::dating::Due;
 pub use self::dating::Waited;
@@ -59,7 +58,7 @@ pub struct KeptTime {
     seconded: Option<RingTime>,
     voided_at: Option<RingTime>,
     given_up: Option<RingTime>,
-    own_time: OwnTime,
+    ages_from: Option<RingTime>,
     agreements: Agreements,
     is_proven: bool,
 }
@@ -97,7 +96,8 @@ pub(crate) struct RingClock {
     seconded: Option<RingTime>,
     /// The latest time that it has stepped back from.
     given_up: Option<RingTime>,
-    own_time: OwnTime,
+    /// It can't tell the age of a state from before then.
+    ages_from: Option<RingTime>,
     /// As of its last step back.
     given_back: (RealTime, GivenBack),
     pub retreats: Retreats,
@@ -412,7 +412,7 @@ impl RingClock {
     }
 
     pub fn kept_time(&self, now: RealTime) -> KeptTime {
-        let RingClock { seconded, voided_at, given_up, own_time, is_proven, .. } = *self;
+        let RingClock { seconded, voided_at, given_up, ages_from, is_proven, .. } = *self;
         let (timeline, news, agreements) =
             (self.timeline.clone(), self.news.clone(), self.agreements.clone());
         KeptTime {
@@ -422,7 +422,7 @@ impl RingClock {
             seconded,
             voided_at,
             given_up,
-            own_time,
+            ages_from,
             agreements,
             is_proven,
         }
@@ -438,7 +438,7 @@ impl RingClock {
             seconded: self.seconded,
             voided_at: self.voided_at,
             given_up: self.given_up,
-            own_time: self.own_time,
+            ages_from: self.ages_from,
             agreements: self.agreements,
             is_proven: self.is_proven,
             ..
@@ -459,7 +459,7 @@ impl RingClock {
         }
         self.setbacks += u32::from(by < -(TOLERANCE.as_micros() as i64));
         let before = self.at(now);
-        self.own_time.note_step(before, by);
+        self.forget_ages(before, by);
         if self.is_set && by < -LEAD_UNHEEDED_MICROS && kept("a-step-back-may-end-a-cut") {
             self.given_up = Some(self.given_up.map_or(before, |it| it.or_later(before)));
         }
