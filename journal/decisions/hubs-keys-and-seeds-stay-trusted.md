@@ -7,7 +7,7 @@ Three stated limits were looked at again. None is mended.
 The proposal was that two members sign each round's state, and the hub pass that on. Node keys are X25519 and can't sign, and a MAC for each reader would put the readers' load back on the members.
 A signing key would have to be in each credential, which every node would then need anew.
 
-So two hubs were made to agree instead (commit `cfedb34f`). A reader asked two at once, and another whenever they differed. It compared only versions, so this is the least that it could cost.
+So two hubs were made to agree instead (commit `7159945b`). A reader asked two at once, and another whenever they differed. It compared only versions, so this is the least that it could cost.
 
 | `scale --nodes 150 --uplink 2 --workload flash --rate 4000 --keys 5000000 --seconds 5 --seed 1` | p99 of gets | gets over 1 s, of about 17,600 | mean datagrams a second |
 | --- | --- | --- | --- |
