@@ -8,9 +8,9 @@ Each of 24 keys is judged at the end, while the lies go on. [The excuses](../../
 
 | twist | failed at first | failed after the fixes |
 | --- | --- | --- |
-| `edited-disk` | 3 of 185, each a panic of the edited node alone | 1 of 400, before the last fix below |
-| `garbler` | 11 of 56 | 1 of about 100 |
-| `mimic` | 14 of 52 | 0 of 200 |
+| `edited-disk` | 3 of 185, each a panic of the edited node alone | 2 of 450 |
+| `garbler` | 11 of 56 | 20 of 400 |
+| `mimic` | 14 of 52 | 7 of 400 |
 
 The first column leaves out seeds that the harness itself ended. Its programs also lied about the time, which is now the twist `false-time`. So the two columns are not of the same lies.
 
@@ -46,3 +46,19 @@ With true timelines, a false `seconded` alone seems to have been behind most of 
 Those are arguments, and none was built. The time would have to be signed by the hosts that agreed on it.
 
 **A fellow ends its orderer's run,** by a false answer to a beat or by word of a fork. One member may be the only witness of a true one. The run starts again, and the seeds allow it for fellows alone.
+
+**The seeds that still fail,** of those from 1000 on, at commit `27fa37bd`. They had not been run before. The aim was 2,000 seeds in which no range stops where the odd node has no seat. It is missed: 1,250 were run, and 5 had one.
+
+| how | `edited-disk` | `garbler` | `mimic` | what is known |
+| --- | --- | --- | --- | --- |
+| A range stops where it has no seat | | 1034, 1210 | 1008, 1329, 1391 | Not traced. The judge does not excuse a near range that a garbler has claimed. |
+| A range stops where it has a seat, and has not bid | | 15, such as 1067 | | Not traced. In an earlier seed a probe with a wider span had ended the near rosters. |
+| A wrong answer where it has a seat | | 1337, 1357 | | An older value, and an absence. Not traced. One vote may hide a write, but the judge can't tell when that limit's condition held, so it excuses none. |
+| A sound node ends its run | 1423 | 1051 | 1032, 1064 | In 1423 it was the edited node's fellow, 2 s after an edit of its slots. The rest were not traced. |
+| `an orderer keeps its seat` panics | | | 1160, 1393 | Not traced. It may be a sound node, which a real program would abort. |
+| `a key was written before it was read` panics | 1132 | | | A debug assertion. Not traced. |
+
+A seed that ends in one of the last three ways has its keys unjudged.
+
+**Not done.** The plain seeds' altered disks still change only records that every member has, and no seed demands that the node be named. The twist `liar` still spares new orderers, and excuses a newcomer that is named.
+The odd node meets crashes, cuts and joins, but no other harmed disk, recovery, hidden node or small table. Its clients send only puts and gets. No real process has been run with these lies.
