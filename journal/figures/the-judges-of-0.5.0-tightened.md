@@ -25,3 +25,9 @@ In two of those six runs, a newcomer also refused up to 138 requests just after 
 
 It was begun at 93bbd6b5 beside builds, at a load of over 200, and stopped after eight scenarios. `marathon-gentle` and `marathon-crowded` had 3 and 1 requests refused.
 In the first, newcomers took 3 to 4 s to listen, and gets that asked a member once took 1 s, so the nodes lacked processor time. That run shows nothing, and the suite has yet to run on a quiet machine.
+
+## A story that passed by luck
+
+`a_gentle_copy_is_paced_by_the_bytes_that_come` gave one seed 30 s, and failed after unrelated changes with 2,095 of 2,100 copies made. Builds from before those missed in 3 to 7 of 30 reshuffles.
+Counts every 2 s showed one receiver that took five records a second to its end. That is its gentle pace for the deflated bytes, and ten times the pace that the story guards against. Whether it ends in time depends on how many records fall to that node.
+The story keeps its 30 s, and now holds the share of seeds that miss it: 25 of 100 were measured. It no longer demands that the first seed is among those that don't.

@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use ringkeep_core::{Counters, Table, Tuning};
+use ringkeep_sim::luck::{Measured, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, is};
 
 const NODES: usize = 9;
@@ -160,21 +161,25 @@ fn an_outage_is_copied_slowly_and_its_end_costs_next_to_nothing() -> Checked {
     Ok(())
 }
 
-#[test]
-fn a_gentle_copy_is_paced_by_the_bytes_that_come() -> Checked {
+/// Charged for their undeflated keys, the gentle copies would take minutes.
+fn are_deflated_copies_done_in_time(seed: u64) -> Checked<bool> {
     const KEY_LEN: usize = 1_000;
     let tuning = Tuning { outage_nodes_min: 2, bucket_records_max: 4, ..Tuning::default() };
     let settings =
         Settings { replicas: 7, copy_rate: Some(4_000), table_capacity: 100, tuning, ..Settings::default() };
-    let mut ring = Ring::formed(1, settings, 0..12)?;
+    let mut ring = Ring::formed(seed, settings, 0..12)?;
     let tags: Vec<u64> = (0..300).map(|n| ring.begin_write(1, &format!("{n:.<KEY_LEN$}"), true)).collect();
     ring.wait_for(&tags)?;
     ring.run_for(60 * SECOND)?;
     [0, 6].into_iter().for_each(|m| ring.world.destroy(m));
     ring.run_for(30 * SECOND)?;
     let held = |m: usize| ring.world.machines[m].disk.ids(Table::Records).len();
-    assert_eq!(ring.running().into_iter().map(held).sum::<usize>(), 7 * tags.len());
-    Ok(())
+    Ok(ring.running().into_iter().map(held).sum::<usize>() == 7 * tags.len())
+}
+
+#[test]
+fn a_gentle_copy_is_paced_by_the_bytes_that_come() -> Checked {
+    demand_no_worse(24, Measured { misses: 25, seeds: 100 }, are_deflated_copies_done_in_time)
 }
 
 /// The newcomer stays on the ring, but takes in nothing about the range, as on a disk that has stalled.
