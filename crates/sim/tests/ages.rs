@@ -201,6 +201,17 @@ fn a_member_that_was_seated_after_the_last_read_answers_in_an_outage() -> Checke
 }
 
 #[test]
+#[should_panic(expected = "NotJoined")]
+fn known_issue_a_last_replica_whose_clock_is_stepped_answers_no_get_that_allows_an_age() {
+    let (mut ring, key) = vouched_ring().unwrap();
+    (0..7).filter(|m| *m != 5).for_each(|m| ring.world.crash(m));
+    ring.run_for(3 * SECOND).unwrap();
+    ring.world.leap_wall_clock(5, 3 * SECOND);
+    ring.run_for(5 * SECOND).unwrap();
+    read(&mut ring, 5, &key, 86_400).unwrap();
+}
+
+#[test]
 fn a_member_that_is_cut_off_alone_answers_its_own_clients() -> Checked {
     let (mut ring, key) = vouched_ring()?;
     ring.world.cuts = vec![Cut::Apart(vec![2])];

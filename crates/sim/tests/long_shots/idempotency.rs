@@ -205,6 +205,14 @@ fn a_swap_that_reached_only_its_orderers_disk_is_answered_after_a_restart() -> C
 
 /// The vote for the last of them counts for all, so the rest are never sent again.
 fn put_after_a_missed_burst(seconds_until_orderer_dies: u64, settings: Settings) -> Checked<Answer> {
+    miss_a_burst(seconds_until_orderer_dies, settings, |ring, orderer| ring.world.destroy(orderer))
+}
+
+fn miss_a_burst(
+    seconds_until_orderer_goes: u64,
+    settings: Settings,
+    go: fn(&mut Ring, usize),
+) -> Checked<Answer> {
     let mut ring = Ring::formed(0, Settings { latency: Latency::Flat(40 * MS), ..settings }, 0..5)?;
     let key = ring.keys_of(1).next().unwrap();
     put_for(&mut ring, &key, 5, 0)?;
@@ -215,8 +223,8 @@ fn put_after_a_missed_burst(seconds_until_orderer_dies: u64, settings: Settings)
     ring.world.lift_snares();
     burst.push(ring.begin_keyed_put(orderer, &key));
     assert!(ring.wait_for(&burst)?.iter().all(Result::is_ok));
-    put_for(&mut ring, &key, seconds_until_orderer_dies, 0)?;
-    ring.world.destroy(orderer);
+    put_for(&mut ring, &key, seconds_until_orderer_goes, 0)?;
+    go(&mut ring, orderer);
     ring.run_for(3 * SECOND)?;
     let put = ring.begin_keyed_put((orderer + 1) % 5, &key);
     Ok(ring.wait_for(&[put])?.remove(0))
@@ -225,6 +233,16 @@ fn put_after_a_missed_burst(seconds_until_orderer_dies: u64, settings: Settings)
 #[test]
 fn a_key_takes_them_from_its_next_orderer_though_every_member_missed_a_burst() -> Checked {
     assert_eq!(put_after_a_missed_burst(4, Settings::default())?.err(), None);
+    Ok(())
+}
+
+#[test]
+fn an_heir_has_the_notes_of_a_burst_that_every_member_missed() -> Checked {
+    for replicas in [3, 5] {
+        let settings = Settings { replicas, drain_time: Duration::from_secs(2), ..Settings::default() };
+        let answer = miss_a_burst(0, settings, |ring, orderer| ring.world.shut_down(orderer))?;
+        assert_eq!(answer.err(), None, "{replicas} copies");
+    }
     Ok(())
 }
 
