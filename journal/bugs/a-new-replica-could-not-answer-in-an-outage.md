@@ -14,4 +14,4 @@ The members ask, since the orderer may be the newcomer. An orderer of 0.5.0 take
 
 **Cost.** Three vouches for each change of members, in a range that has a state. Each renews the state, so a range whose members change daily keeps one for good, within the same 8 MiB.
 
-**Not mended.** States are in memory, so they end with a run. A node whose wall clock is stepped by over 2 s while no fellow can clear it begins a new one, and then has none.
+**Not mended.** States are in memory, so they end with a run. A node whose wall clock is stepped by over 2 s while no fellow can clear it begins a new one, and then has none. `known_issue_a_last_replica_whose_clock_is_stepped_answers_no_get_that_allows_an_age` shows that.

@@ -47,3 +47,15 @@ A new owner's listings are [mended](listings-during-a-copy.md) after all. For th
 | [A damaged node has no room](no-room-to-salvage.md) | It starts with an empty store, and keeps the damaged one. | The test passes on real processes. But by reading, its status then lists no salvaged records, so `recover` would pass over what may be a last copy. It would first need a status that names an unread store, and a recovery that refuses beside one. |
 
 Other files have the attempts for [the cut-off node](a-cut-off-node-refuses-a-recovered-range.md), [the emptied leaver](leave-misses-roster-behind-cut.md) and [the disk with no reserve](a-full-disk-with-no-reserve.md).
+
+## A third look, for 0.5.1
+
+The founder that restarts and the two nodes that forgot their runs are mended. The rest were weighed again, and nothing was built for them.
+
+| bug | what was weighed |
+| --- | --- |
+| No seat is excused during a copy | Copy to a learner that has no vote. The story's range is then left with one live voter of three, and stops at once, where it now serves until a restart. |
+| The same | Let the fresh member vouch that the restarted one's disk is not old. That one may have taken a rival's write with the third, which the fresh member never saw. |
+| An emptied disk beside an excused seat | Let `recover --intact` go by the one voter that is left, as it has every write. That changes a warning, and still takes an operator. |
+| A made-up seal stops a bare quorum | Now traced. The edited member shows its old records as sealed, with stamps of the ballot that wrote later ones. Fetches then never end, by reading because that is a fork by rule 22, which waits for the two dead members. The story's seal is above its floor, so it could be refused as impossible. But an edit that keeps the ballot looks just like an orderer that was put back. |
+| A made-up fence | Ask the standing roster's seats, and give way to a fresh majority, as for a made-up roster. A fence that is a recovery ahead must not give way, so an editor would only pick a higher number. |

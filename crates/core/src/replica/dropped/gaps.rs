@@ -9,7 +9,7 @@ use super::{ASK_GAP, DroppedNotes};
 use crate::context::Context;
 use crate::context::config::REPLICAS_MIN;
 use crate::replica::env::Env;
-use crate::types::{Contact, Id, Record, Span, Time, ms, secs};
+use crate::types::{Contact, Id, Record, Time, ms, secs};
 use crate::wire::{Class, ToMember};
 
 const GAPS_MAX: usize = 1 << 16;
@@ -100,13 +100,6 @@ impl DroppedNotes {
         }
     }
 
-    /// Whether the key has tags, and has just been written.
-    fn is_busy(&self, now: Time, id: Id, salt: u64) -> bool {
-        self.chain_at(id, salt).is_some_and(|(chain, _)| {
-            chain.class() == 1 && chain.links.back().is_some_and(|last| now - last.seen_at < ASK_GAP)
-        })
-    }
-
     /// An excerpt that has helped is followed by the next question.
     pub(super) fn follow_excerpt(&mut self, cx: &mut Context, id: Id) {
         let Some(mut gap) = self.gaps.take(id) else { return };
@@ -149,22 +142,6 @@ pub(crate) fn look_for_gap(env: &mut Env, id: Id, record: &Record, copied_from: 
     gaps.put(id, Gap { salt, sources: gaps.last_sources.clone(), ..gap });
 }
 
-/// Has the gaps of a span's busy keys asked about at once. Returns whether there are any.
-pub(super) fn hurry_busy_keys(env: &mut Env, span: Span) -> bool {
-    let (now, dropped) = (env.cx.now, &mut *env.dropped);
-    let mut open = Vec::from_iter(dropped.gaps.keys.range(span.range()).map(|(id, gap)| (*id, gap.salt)));
-    open.retain(|&(id, salt)| {
-        dropped.is_busy(now, id, salt) && dropped.lacks_before(now, id, salt).is_some()
-    });
-    for (id, _) in &open {
-        let Some(gap) = dropped.gaps.take(*id) else { continue };
-        dropped
-            .gaps
-            .put(*id, Gap { ask_at: env.cx.wake_after(Duration::ZERO), asked: None, misses: 0, ..gap });
-    }
-    !open.is_empty()
-}
-
 /// Asks the question that is due.
 pub(crate) fn close_gaps(env: &mut Env) {
     while let Some(&(ask_at, id)) = env.dropped.gaps.queue.first()
@@ -186,20 +163,11 @@ fn ask(env: &mut Env, id: Id, mut gap: Gap, edge: Edge) {
     if gap.misses < ROUNDS * gap.sources.len() {
         // An orderer's word would do, but it may be one no longer by the time that it answers.
         let count = gap.sources.len().min(1 + usize::from(env.disk.has_sums));
-        let mut sources = Vec::from_iter(gap.sources.iter().cycle().skip(gap.misses).take(count).copied());
-        let mut wait = ASK_GAP;
-        // A busy key's notes take dozens of round trips, so a lost one must cost little more than another.
-        if env.dropped.is_busy(env.cx.now, id, gap.salt)
-            && let Some(orderer) = fellows(env, id).into_iter().find(|it| is_orderer(env, id, it.id()))
-        {
-            wait = wait.min(SHORT_ASK_GAP + env.cx.links.timeout(orderer.id()));
-            sources.extend(sources.iter().all(|it| it.id() != orderer.id()).then_some(orderer));
-        }
-        for source in &sources {
+        for source in gap.sources.iter().cycle().skip(gap.misses).take(count) {
             env.dropped.questions(id, edge.salt).for_each(|question| env.cx.send(source, question));
         }
         env.dropped.gaps.step_at = env.cx.now + STEP_GAP;
-        env.dropped.gaps.put(id, Gap { ask_at: env.cx.now + wait, ..gap });
+        env.dropped.gaps.put(id, Gap { ask_at: env.cx.now + ASK_GAP, ..gap });
     }
 }
 

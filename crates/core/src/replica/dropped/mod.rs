@@ -7,7 +7,6 @@
 //! It also keeps the old records that swaps were answered with, which no trail has.
 
 mod gaps;
-mod handovers;
 mod hearsay;
 mod inquiries;
 mod saved;
@@ -21,7 +20,6 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 pub(super) use self::gaps::{answer_recall, close_gaps, look_for_gap, speaker};
-pub(super) use self::handovers::{Readiness, readiness};
 pub(crate) use self::saved::key_of_saved_swap;
 use crate::context::Context;
 use crate::rules::apply::Recalled;
@@ -54,7 +52,6 @@ pub(crate) struct DroppedNotes {
     /// For the keys that have no notes left.
     stubs: stubs::Stubs,
     gaps: gaps::Gaps,
-    handovers: handovers::Handovers,
     inquiries: inquiries::Inquiries,
     saved: saved::Saved,
     words: words::Words,
