@@ -15,7 +15,7 @@ A later and lower figure does not help the writes in hand, as a pause could have
 | A plain restart, of 150 | not run | 0 | 0, but it breaks the time | 0 |
 | A restart behind a cut, which must break the time, of 150 | not run | 53 to 58 | not run | 0 in 11 seeds of 12, and 4 |
 
-Those four came 23 s later, all for one key. I took that for a range that had moved back to a node with 2 s of queue, did not trace it, and the story ends sooner. On real processes no put of 470 failed.
+Those four came 23 s later, all for one key. I took that for a range that had moved back to a node with 2 s of queue, did not trace it, and the story ends sooner. On real processes no put of 470 failed, in five runs of five.
 
 **Tests.** The stories of modems in `ring_clock/sound_nodes.rs`. `context/ring_clock/news.rs` tries 1,296 offsets and delays along two tellers, and no date is later than the maker's own would be.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A node that holds nothing already measures three successors' clocks, for postmarks from its future. They now judge a leap too, by the same rule as fellows.
 
-**Tests.** `a_step_of_a_gateways_wall_clock_ends_no_run_and_no_write`, and `a_gateway_whose_wall_clock_is_put_right_after_a_freeze_begins_a_new_run`. On real processes there was no new run, and all 2,000 puts were saved.
+**Tests.** `a_step_of_a_gateways_wall_clock_ends_no_run_and_no_write`, and `a_gateway_whose_wall_clock_is_put_right_after_a_freeze_begins_a_new_run`. On real processes there was no new run, and all 2,000 puts were saved, in five runs of five.
 
 **Cost.** Requests wait for a round trip, or 1 s if a successor is silent.
