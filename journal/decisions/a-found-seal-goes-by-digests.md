@@ -29,6 +29,13 @@ Only a member outside that quorum can differ in an unhashed part. It is left out
 The rule has no model of its own in `crates/model`. The member's half is tried in all 32 of its states, on the real code (`in_no_state_does_a_seal_by_digest_add_to_the_trust_in_a_member`).
 The orderer's half has a story in which each of five disks in turn has an edit that keeps every digest, with and without a laggard.
 
+## A suspicion
+
+An independent test cut the power in seals, altered one disk, and in one of two runs was served altered values. That run's history was not kept, so it was not traced.
+A narrower script told acknowledged puts from those in flight at the cut. Only the latter came back altered. They did so with no seal too, and on a build from before this change.
+That is the stated limit on a state that only one restarted disk has. An edit that fits the index changes the digest's sum, so its part is hashed as before. One that does not is damage at its first read.
+In 120 simulated cuts across a seal, with each of three disks edited in turn, 24 went by digests, and none broke a promise.
+
 ## What it costs
 
 One new kind of sweep, from `require-version 0.5.1` on. The edit of a disk is found under the next roster, and not before it.

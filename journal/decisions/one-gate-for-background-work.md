@@ -43,3 +43,24 @@ The scrub stays outside the gate, on the store's own thread, at 2 MB/s. So does 
 - Memory: about 30 bytes for each record that is trimmed and not yet written, and 100 for each span's hash.
 - A restart still reads the whole store, since promise 13 needs that. At 20 GB that is minutes, which promise 8's 30 s don't allow for.
 
+## Figures
+
+Real nodes of the test profile, on three cores of a machine whose load was 60 to 380. The first column is the independent test's, of 0.5.0. The four changes were not timed apart.
+
+| case | before | after |
+| --- | --- | --- |
+| A power cut of seven nodes with 700,000 records and seeks of 8 ms: requests that failed | Up to half, for a minute | None, in three runs |
+| Their longest wait from 15 s on, where it was 0.4 s before the cut | Seconds, for up to two minutes | 1.1, 1.0 and 1.5 s. The median was 0.14 s, as before. |
+| 800 MB and syncs of 40 ms: in step after a restart | Over 45 s | 10 and 9 s |
+| Missed deletes of long values, on overlayfs | Never in step | 8 and 10 s, with 113 and 103 MiB |
+| A full member: records copied after a restart | 33 to 37 MB, and never in step | None, in two runs |
+| A card of 10 MB/s drops 300,000 records | A sync of 15 to 18 s, and every seat lost | No seat lost, in two runs. In the first, the longest sync took 2 s. |
+| A found seal of a million records | 40 to 55 s of refusals | None, in two runs |
+
+In the simulator, a member read 9,376 rows in one millisecond after a power cut, and had 119 reads waiting for its disk. The tests now allow 1,280 and 4.
+
+## Not tried
+
+A cap of 256 MiB of memory, a slow processor and real capped links, with full ranges. Nor was `internet-import` traced at full size, or the time to read that 800 MB store measured.
+A freeze still begins a new run, which is hashed again. Its orderers are spared their reading, by the hashes that they keep.
+One of four runs of `internet-handoff-kill-sender` on the last build refused two requests that had waited for their own node. Three such rings then shared three cores.
