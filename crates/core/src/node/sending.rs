@@ -1,6 +1,9 @@
 //! The way out of a node: through its budget, to the driver.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
+
+use rustc_hash::FxBuildHasher;
 
 use super::Node;
 use crate::context::budget::NEIGHBOURS;
@@ -91,7 +94,9 @@ impl Node {
         let alike =
             neighbours.iter().take(NEIGHBOURS).filter(|peer| rank(peer).0 == rank(&neighbours[0]).0).count();
         self.pings = self.pings.wrapping_add(1);
-        let to = neighbours.get(self.pings as usize % alike.max(1))?.contact;
+        let peer = neighbours.get(self.pings as usize % alike.max(1))?;
+        let to = peer.contact;
+        self.cx.budget.note_way(to.id(), FxBuildHasher.hash_one((self.cx.me.relays(), peer.relays())));
         let echo = self.cx.rng.u32(..);
         self.cx.budget.note_ping(to.id(), echo);
         Some((to, OverlayMessage::Ping(Echo(echo)).into()))

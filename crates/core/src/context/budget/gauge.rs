@@ -109,6 +109,7 @@ pub(super) struct Gauge {
     last_ping: (Time, u64),
     unanswered: usize,
     bases: Vec<Base>,
+    ways: Vec<(Id, u64)>,
     /// What the latest pings have shown, the newest first.
     queues: Vec<Duration>,
     /// When the latest ping was sent that met no queue.
@@ -134,6 +135,7 @@ impl Default for Gauge {
             last_ping,
             unanswered,
             bases,
+            ways: Vec::new(),
             queues,
             clear_at: Time(0),
             span_start,
@@ -187,6 +189,17 @@ impl Gauge {
                 self.cut(now, sent, 1.0);
             }
         }
+    }
+
+    /// Call it before each ping. `way` stands for the relays between the two nodes. A longer way is no queue.
+    pub fn note_way(&mut self, to: Id, way: u64) {
+        let known = self.ways.iter().position(|it| it.0 == to).map(|at| self.ways.remove(at));
+        if known.is_some_and(|(_, old)| old != way) {
+            self.bases.retain(|base| base.to != to);
+            self.pings.iter_mut().filter(|it| it.to == to).for_each(|ping| ping.sent_at = Time::NEVER);
+        }
+        self.ways.truncate(BASES_MAX);
+        self.ways.insert(0, (to, way));
     }
 
     /// The answers that are due would measure a pause of this node.

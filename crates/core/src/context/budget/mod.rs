@@ -215,6 +215,11 @@ impl Budget {
         self.gauge.is_ignored_by(neighbour, self.now, timeout)
     }
 
+    /// See [`Gauge::note_way`].
+    pub fn note_way(&mut self, to: Id, way: u64) {
+        self.gauge.note_way(to, way);
+    }
+
     pub fn note_ping(&mut self, to: Id, echo: u32) {
         self.gauge.note_ping(self.now, to, echo);
     }
