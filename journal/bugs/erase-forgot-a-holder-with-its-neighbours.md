@@ -1,5 +1,7 @@
 # `erase` forgot a holder with its neighbours' disks
 
+> Superseded by [`erase` forgot a holder until the recovery](erase-forgot-a-holder-until-the-recovery.md), as to the time before one.
+
 **Found by** reading. The first way was a known issue. Trying to mend it gave two more. An independent test of the operator's tools found the last one too, on real processes, by revoking twelve neighbours in turn.
 
 `erase` exited 0 while a node that was off had the value, as no register named that node any more.

@@ -177,6 +177,7 @@ fn describe_ring(erased: &Erased, keys: usize) -> Vec<String> {
         lines.extend(listed(kind, holders.len() as u64, holders.iter().map(describe_holder)));
     }
     let describe_away = |node: &Peer| match node.is_stand_in() {
+        true if node.awaits_recovery() => "any node that the ring forgot when a range lost its quorum".into(),
         true => "any node that the ring forgot before its latest recovery".into(),
         false => describe_peer(node),
     };
@@ -191,7 +192,12 @@ fn describe_ring(erased: &Erased, keys: usize) -> Vec<String> {
             count(absent, "node")
         ));
     }
-    lines.extend(away.iter().filter(|node| node.is_stand_in()).map(|Peer { id, .. }| {
+    lines.extend(away.iter().filter(|node| node.is_stand_in()).map(|node @ Peer { id, .. }| {
+        if node.awaits_recovery() {
+            return "A range has no quorum, so a node that is off may have been forgotten. `ringkeep check` names the \
+                    range. Bring its nodes back, or recover it, first."
+                .into();
+        }
         format!(
             "A recovery can't tell whether a node that is off has been forgotten. Once each that you have invited is \
              back or revoked, say so: ringkeep revoke node {id} --now --unseen"

@@ -19,17 +19,21 @@ impl Erase {
 }
 
 impl Peer {
-    /// Stands for any node that was forgotten before the recovery of that number. A ring with no recovery has zero.
-    pub fn stand_in(recovery: u32) -> Option<Peer> {
-        (recovery > 0).then(|| Peer {
-            id: RingId(Id(recovery.into())),
-            addr: String::new(),
-            host: String::new(),
-        })
+    /// No recovery has this number.
+    pub const NOT_YET_RECOVERED: u32 = 0;
+
+    /// Stands for any node that was forgotten before the recovery of that number.
+    pub fn stand_in(recovery: u32) -> Peer {
+        Peer { id: RingId(Id(recovery.into())), addr: String::new(), host: String::new() }
     }
 
     pub fn is_stand_in(&self) -> bool {
-        u32::try_from(self.id.0.0).ok().and_then(Peer::stand_in).is_some_and(|it| it == *self)
+        u32::try_from(self.id.0.0).is_ok_and(|recovery| Peer::stand_in(recovery) == *self)
+    }
+
+    /// Whether it stands for any node that was forgotten with a range that still has no quorum.
+    pub fn awaits_recovery(&self) -> bool {
+        *self == Peer::stand_in(Peer::NOT_YET_RECOVERED)
     }
 }
 
@@ -43,7 +47,8 @@ pub struct Erased {
     /// The nodes and gateways that answered, and may still have a copy.
     pub unfinished: Vec<Holder>,
     /// The nodes and gateways that did not answer: up to 1,000, and the keys' replicas first. After a recovery, one
-    /// whose ID begins with 24 zeros stands for any that the ring has forgotten, until it is revoked.
+    /// whose ID begins with 24 zeros stands for any that the ring has forgotten, until it is revoked. One whose ID is
+    /// all zeros does so while a range has no quorum, and can't be revoked.
     pub away: Vec<Peer>,
     /// How many other nodes and gateways have none.
     pub others_done: u64,

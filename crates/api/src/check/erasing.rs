@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use futures_util::stream::{self, StreamExt};
+use ringkeep_core::census::Service;
 use ringkeep_core::{
     Contact, ERASED_KEYS_MAX, Erased, Erasure, ErasureState, Failure, Id, Neighbour, Request, Span,
     TOUCH_LIFE,
@@ -17,6 +18,7 @@ use ringkeep_json::{self as json, Holder};
 use ringkeep_node::Handle;
 use tokio::time::{Instant, sleep};
 
+use super::LOOK_PAUSE;
 use super::switch::describe_guest;
 use super::walk::Walk;
 use crate::expected::expect;
@@ -39,6 +41,8 @@ const UNTOUCHED_TIME: Duration = TOUCH_LIFE.saturating_add(Duration::from_secs(1
 const TELLING_TIME: Duration = Duration::from_secs(5);
 /// The rest are counted.
 const AWAY_LISTED_MAX: usize = 1000;
+/// At ranges that seem to have no quorum.
+const FURTHER_LOOKS_MAX: usize = 3;
 
 enum Outcome {
     Ended(Erased),
@@ -156,10 +160,32 @@ fn count_unnamed(walk: &Walk) -> u64 {
     walk.seen.values().map(|seen| seen.status.gone_unnamed).max().unwrap_or(0).into()
 }
 
-/// A ring that needed a recovery may have lost every disk that knew of some node, and can't tell. So its latest recovery
-/// counts as a node that is away, until an operator who has accounted for the ring's nodes revokes that.
+/// A range that moves while its members are asked can seem to have no quorum, so those are asked again.
+async fn walk_ring(node: &Handle) -> Result<Walk, Failure> {
+    let mut walk = Walk::whole_ring(node.clone()).await?;
+    for _ in 0..FURTHER_LOOKS_MAX {
+        let mut suspects = Vec::new();
+        for lost in walk.census().with(Service::Lost) {
+            let nodes = lost.copies().map(|copy| copy.node).chain(lost.seats).map(|peer| peer.id());
+            suspects.extend(nodes.filter(|id| walk.seen.contains_key(id)));
+        }
+        if suspects.is_empty() {
+            break;
+        }
+        sleep(LOOK_PAUSE).await;
+        walk.revisit(suspects).await;
+    }
+    Ok(walk)
+}
+
+/// A ring that has lost a quorum may have lost every disk that knew of some node, and can't tell. So the loss counts as a
+/// node that is away, and then its recovery does, until an operator who has accounted for the ring's nodes revokes that.
 fn stand_in_for_forgotten(walk: &Walk) -> Option<json::Peer> {
-    json::Peer::stand_in(walk.seen.values().map(|seen| seen.status.stock.latest_recovery()).max()?)
+    if walk.census().with(Service::Lost).next().is_some() {
+        return Some(json::Peer::stand_in(json::Peer::NOT_YET_RECOVERED));
+    }
+    let latest = walk.seen.values().map(|seen| seen.status.stock.latest_recovery()).max();
+    latest.filter(|recovery| *recovery > 0).map(json::Peer::stand_in)
 }
 
 /// Every node and gateway that anyone knows of, but for those that have left or been shut out.
@@ -170,7 +196,6 @@ fn list_everyone(walk: &Walk, shut_out: &HashSet<Id>) -> Everyone {
         host: it.host.clone(),
     };
     let mut all = BTreeMap::from_iter(walk.gone.iter().map(|(id, it)| (*id, (None, describe(it)))));
-    all.extend(stand_in_for_forgotten(walk).map(|it| (it.id.0, (None, it))));
     all.extend(walk.lost.iter().map(|(id, lost)| (*id, (None, (&lost.peer).into()))));
     all.extend(walk.named.iter().map(|(id, peer)| (*id, (Some(peer.contact), peer.into()))));
     all.extend(
@@ -182,6 +207,8 @@ fn list_everyone(walk: &Walk, shut_out: &HashSet<Id>) -> Everyone {
             || shut_out.contains(id)
     };
     all.retain(|id, _| walk.seen.contains_key(id) || !is_out(id));
+    let stand_in = stand_in_for_forgotten(walk).filter(|it| it.awaits_recovery() || !is_out(&it.id.0));
+    all.extend(stand_in.map(|it| (it.id.0, (None, it))));
     all
 }
 
@@ -193,7 +220,7 @@ pub(crate) async fn erase(
     shut_out: &HashSet<Id>,
     find_present: impl Future<Output = Vec<json::Blob>>,
 ) -> Result<json::Erased, Failure> {
-    let walk = Walk::whole_ring(node.clone()).await?;
+    let walk = walk_ring(node).await?;
     let mut all = list_everyone(&walk, shut_out);
     let nameless = json::Peer { id: json::RingId(own.id()), addr: own.addr.to_string(), host: String::new() };
     all.entry(own.id()).or_insert((None, nameless)).0 = Some(own);
@@ -202,7 +229,7 @@ pub(crate) async fn erase(
     let mut unnamed_count = count_unnamed(&walk);
     if unnamed_count == 0 && all.keys().all(|id| outcomes.get(id).is_some_and(Outcome::is_clean)) {
         sleep(time_for_unnamed_gateways(&walk)).await;
-        let second = Walk::whole_ring(node.clone()).await?;
+        let second = walk_ring(node).await?;
         for id in walk.named.keys() {
             let [before, after] = [&walk, &second].map(|it| it.seen.get(id).map(|seen| seen.status.me.boot));
             if before.is_none() || before != after {

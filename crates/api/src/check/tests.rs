@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ringkeep_core::{
@@ -609,4 +610,39 @@ async fn a_recovery_counts_as_a_node_that_is_away_until_it_is_revoked() {
     let revoked = [erased.away[0].id.0];
     assert_eq!(erase_beside(&revoked, 1, recovered).await.0.away, []);
     assert_eq!(erase_beside(&revoked, 1, |it, _| it.stock.epoch_max = 78 << 32).await.0.away.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_with_no_quorum_counts_as_a_node_that_is_away_whatever_was_revoked() {
+    fn stop_a_range(status: &mut Status) {
+        status.ranges[0].phase = RangePhase::NoQuorum;
+    }
+    let stopped: fn(&mut Status, Duration) = |it, _| stop_a_range(it);
+    let unheld = |it: &mut Status, _| it.ranges.clear();
+    let stopped_again = |it: &mut Status, _| {
+        it.stock.epoch_max = 77 << 32;
+        stop_a_range(it);
+    };
+    let stopped_meanwhile = |it: &mut Status, time: Duration| {
+        it.vitals = None;
+        if time.as_secs() > 5 {
+            stop_a_range(it);
+        }
+    };
+    for live in [stopped, unheld, stopped_again, stopped_meanwhile] {
+        let (erased, _) = erase_beside(&[Id(0), Id(77)], 1, live).await;
+        assert!(matches!(&erased.away[..], [node] if node.awaits_recovery()), "{erased:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_looks_again_at_a_range_that_seems_to_have_no_quorum() {
+    static IS_FIRST_LOOK: AtomicBool = AtomicBool::new(true);
+    let (erased, _) = erase_while(|it, _| {
+        if it.me.host == "host3" && IS_FIRST_LOOK.swap(false, Ordering::Relaxed) {
+            it.ranges[0].phase = RangePhase::NoQuorum;
+        }
+    })
+    .await;
+    assert_eq!((erased.away, IS_FIRST_LOOK.load(Ordering::Relaxed)), (vec![], false));
 }
