@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Era, Id, Lineage, Record, Span, Tick};
+use crate::types::{Era, Id, Lineage, Record, Span, Tick, time_of_recovery};
 
 /// No cursor has more steps.
 pub const CURSOR_STEPS_MAX: usize = 1024;
@@ -29,6 +29,11 @@ pub struct TickHistory {
 }
 
 impl TickHistory {
+    /// A recovery may have lost changes up to about here.
+    pub fn lost_until(self) -> Tick {
+        if self.recovered_at == 0 { Tick(0) } else { time_of_recovery(self.recovered_at) }
+    }
+
     /// The tick of `since`, if it is of this history. One with no era outlasts any restart.
     pub fn tick_of(self, since: Since) -> Option<Tick> {
         let Since::Tick { tick, recovered_at, era } = since else { return None };

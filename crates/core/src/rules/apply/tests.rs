@@ -107,6 +107,21 @@ fn an_absence_is_dated_by_its_deletion_or_else_by_the_horizon() {
     }
 }
 
+#[test]
+fn a_key_with_no_grave_is_not_known_to_have_been_absent_before_a_recovery() {
+    let timeline = TickHistory { recovered_at: 40_000_000 << 32, ..TickHistory::default() };
+    let Tick(recovery) = timeline.lost_until();
+    assert!(recovery > TODAY + 2);
+    let (grave, _) = history(&[put(), write(Change::Delete, &[])]);
+    for (tip, since, applies) in
+        [(None, recovery - 1, false), (None, recovery, true), (Some(grave), TODAY + 2, true)]
+    {
+        let restore = write(Change::Put("w".into()), &[Condition::AbsentSince(Tick(since))]);
+        let (_, written) = next_state(&restore, id(9), tip, Tick(TODAY), timeline);
+        assert_eq!(written.applied, applies, "{since}");
+    }
+}
+
 fn put_unless_written(tick: u64, recovered_at: u64, era: Option<Era>) -> Write {
     Write { unwritten_since: Some(Since::Tick { tick: Tick(tick), recovered_at, era }.into()), ..put() }
 }
