@@ -1,6 +1,6 @@
 # `erase` forgot a holder with its neighbours' disks
 
-> Superseded by [`erase` forgot a holder until the recovery](erase-forgot-a-holder-until-the-recovery.md), as to the time before one.
+> Superseded by [`erase` forgot a holder until the recovery](erase-forgot-a-holder-until-the-recovery.md), as to the time before one, and by [A busy ring never told of a holder](a-busy-ring-never-told-of-a-holder.md), as to the first telling.
 
 **Found by** reading. The first way was a known issue. Trying to mend it gave two more. An independent test of the operator's tools found the last one too, on real processes, by revoking twelve neighbours in turn.
 

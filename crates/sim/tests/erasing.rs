@@ -244,10 +244,10 @@ fn a_ring_that_has_forgotten_a_holder_with_its_disks_serves_only_after_a_recover
 /// The ring never has ten calm seconds, and needs no recovery.
 #[test]
 fn an_absent_holder_is_remembered_while_all_its_neighbours_are_emptied_or_replaced_in_haste() -> Checked {
-    for are_replaced in [false, true] {
+    for (are_replaced, calm_seconds) in [(false, 60), (true, 60), (false, 6), (true, 6)] {
         let mut ring = ring_of(6)?;
         ring.world.crash(5);
-        ring.run_for(60 * SECOND)?;
+        ring.run_for(calm_seconds * SECOND)?;
         for m in 0..5 {
             ring.world.crash(m);
             ring.run_for(2 * SECOND)?;

@@ -4,7 +4,7 @@
 //! out, or says its [last word](super::last_word), which hands its own register on. So if all that the registers have
 //! answer, the whole ring has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::context::Context;
@@ -39,8 +39,6 @@ pub(super) struct Register {
     saved: (Vec<Neighbour>, u32),
     /// The runs of its successor and its predecessor, and how often each has been told who is gone.
     told: [Option<(Boot, u8)>; 2],
-    /// Those of `gone` that it has missed only since the ring was last calm.
-    recent: BTreeSet<Id>,
     tell_at: Time,
     calm_at: Time,
 }
@@ -97,8 +95,6 @@ impl Register {
 
         if !former.is_empty() {
             self.calm_at = cx.now + CALM_TIME;
-        } else if cx.now >= self.calm_at {
-            self.recent.clear();
         }
 
         let last = ring.successors().pop().filter(|last| !cx.is_me(last) && !ring.weather().is_cut_off());
@@ -106,7 +102,6 @@ impl Register {
         let is_further_on = |it: &Neighbour| it.turn == 0 && cx.me.id().distance_to(it.id()) > reach;
         self.gone.retain(|it| !(is_further_on(it) && ring.is_listed(it.id())));
         former.retain(|it| !(is_further_on(it) && ring.dead_since(it.id()).is_none()));
-        self.recent.extend(former.iter().map(Neighbour::id));
         self.gone.append(&mut former);
 
         // A table that has yet to hear of a leave still lists that node.
@@ -143,7 +138,7 @@ impl Register {
     }
 
     /// Tells each new neighbour who is gone, so that a ring still knows once all who knew them have been replaced. Only
-    /// the first telling comes before the ring is calm, and it leaves out those that may be about to return.
+    /// the first telling comes before the ring is calm.
     pub fn pass_on(&mut self, cx: &mut Context, ring: &Overlay, is_leaving: bool) {
         if cx.now < self.tell_at || self.gone.is_empty() || !cx.config.requires_0_5_1 {
             return;
@@ -153,13 +148,9 @@ impl Register {
             let Some(next) = next.filter(|next| !cx.is_me(next)) else { continue };
             let count = told.filter(|(boot, _)| *boot == next.boot).map_or(0, |(_, count)| count);
             if count == 0 || count < TELLINGS && is_calm || is_leaving {
-                let is_due = |it: &&Neighbour| is_calm || is_leaving || !self.recent.contains(&it.id());
-                let gone = Vec::from_iter(self.gone.iter().filter(is_due).cloned());
-                self.tell_at = self.tell_at.max(cx.now + if gone.is_empty() { LOOK_GAP } else { TELL_GAP });
-                if !gone.is_empty() {
-                    *told = Some((next.boot, count.saturating_add(1)));
-                    cx.send(&next.contact, ErasureNews::Gone(gone));
-                }
+                self.tell_at = cx.now + TELL_GAP;
+                *told = Some((next.boot, count.saturating_add(1)));
+                cx.send(&next.contact, ErasureNews::Gone(self.gone.clone()));
             }
         }
     }
