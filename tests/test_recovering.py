@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 from harness import RINGKEEP, Node, wait_for
-from lab import Lab, cut
+from lab import Lab, cut, is_listening
 
 
 def recover(lab: Lab, url: str, *flags: str) -> subprocess.CompletedProcess[bytes]:
@@ -65,6 +65,20 @@ def test_a_cut_off_node_is_refused_a_recovery_beside_newcomers(lab: Lab) -> None
     lab.add()
     wait_for(lambda: node.http("GET", "/v1/check").json.get("nodes") == 3, "the newcomers")
     assert_is_refused(lab, node)
+
+
+def test_names_are_not_enough_where_the_only_survivor_has_been_off(lab: Lab) -> None:
+    node, *others = lab.form(3)
+    names = ",".join(it.http("GET", "/v1/status").json["id"] for it in others)
+    for process in lab.processes:
+        process.kill()
+        process.wait()
+    lab.start(0)
+    wait_for(lambda: is_listening(node), "the survivor", 30)
+    lab.add()
+    lab.add()
+    wait_for(lambda: node.http("GET", "/v1/check").json.get("nodes") == 3, "the newcomers", 30)
+    assert_is_refused(lab, node, f"--gone={names}")
 
 
 def test_newcomers_make_no_side_the_larger(lab: Lab) -> None:

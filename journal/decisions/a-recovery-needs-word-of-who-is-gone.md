@@ -1,5 +1,7 @@
 # A recovery needs word of who is gone
 
+> Superseded by [True names undid a live ring](../bugs/true-names-undid-a-live-ring.md), as to when names are enough.
+
 **Problem.** [`recover` replaced ranges that were served behind a cut](../bugs/recover-replaced-a-range-that-was-served.md). A ring can have [two of three things](no-lease-keeps-promise-9.md#three-things-of-which-a-ring-can-have-two): right answers, promise 9, and recovery of a range whose silent members may be a quorum.
 It had given up the first. A lease would give up the second. This gives up the third, which is no promise, and keeps both that are.
 

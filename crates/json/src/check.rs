@@ -165,6 +165,9 @@ pub struct LostRange {
     /// Members that have no vote until a recovery which they took part in is decided.
     #[serde(default)]
     pub half_recovered: Vec<Peer>,
+    /// Whether some member has run since it was seated. Others can't know that the range has not moved on without them.
+    #[serde(default)]
+    pub has_steady_member: bool,
     #[serde(default)]
     pub recovery_risk: RecoveryRisk,
     /// Whether some members have yet to find that they are no quorum. Until then the risk may be overstated.

@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
-use anyhow::bail;
 use ringkeep_json::{Check, LostRange, Peer, RingId};
 
 use crate::check::is_intact;
@@ -39,15 +38,16 @@ fn share_of_ids(range: &LostRange) -> f64 {
 }
 
 /// The names must explain every range that is lost, and not only those that are to be recovered. Behind a cut more is
-/// lost than the operator knows a reason for.
-pub fn ensure_vouched(check: &Check, gone: &[Gone]) -> anyhow::Result<()> {
+/// lost than the operator knows a reason for. They explain no range whose members have all been off, as the named ones may
+/// have handed it on before they went. A refusal is some lines of advice.
+pub fn ensure_vouched(check: &Check, gone: &[Gone]) -> Result<(), Vec<String>> {
     let silent = BTreeSet::from_iter(check.unreachable.iter().map(|peer| peer.id));
     let is_named =
         |id: RingId| gone.iter().any(|it| matches!(it, Gone::Node(name) if id.to_string().starts_with(name)));
     let (mut unnamed, mut unexplained, mut share) = (BTreeMap::<RingId, &Peer>::new(), 0, 0.0);
     for range in &check.no_quorum {
         let missing = Vec::from_iter(range.waiting_for.iter().filter(|peer| silent.contains(&peer.id)));
-        unexplained += u64::from(missing.is_empty());
+        unexplained += u64::from(missing.is_empty() || !range.has_steady_member);
         unnamed.extend(missing.into_iter().filter(|peer| !is_named(peer.id)).map(|peer| (peer.id, peer)));
         share += share_of_ids(range);
     }
@@ -56,7 +56,7 @@ pub fn ensure_vouched(check: &Check, gone: &[Gone]) -> anyhow::Result<()> {
     }
 
     let mut lines = vec![format!(
-        "nothing was changed: nodes behind a cut may still serve these ranges, and a recovery would undo their writes. \
+        "Nodes behind a cut may still serve these ranges, and a recovery would undo their writes. \
          {} answered, at least {} did not, and {:.0}% of the keys have no quorum here. Run `ringkeep check` through a \
          node on another network.",
         count(check.nodes, "node"),
@@ -75,14 +75,14 @@ pub fn ensure_vouched(check: &Check, gone: &[Gone]) -> anyhow::Result<()> {
         lines.extend((more > 0).then(|| format!("    and {more} more")));
     }
     if unexplained > 0 {
-        lines.push(format!("No disk that answers shows who else may hold {}.", count(unexplained, "range")));
+        lines.push(format!("No node that answers can show who else may hold {}: a member that has been off may have been replaced.", count(unexplained, "range")));
     }
     if unexplained > 0 || unnamed.len() > NODES_SHOWN {
         lines.push(
             "If you know that every node of the ring that still runs has answered, pass --gone all".into(),
         );
     }
-    bail!(lines.join("\n"))
+    Err(lines)
 }
 
 #[cfg(test)]
@@ -100,7 +100,7 @@ mod tests {
     fn lost(ranges: &[&[u128]]) -> Check {
         let range = |awaited: &&[u128]| {
             let (bound, awaited) = (format!("{:032x}", 0), Vec::from_iter(awaited.iter().copied().map(peer)));
-            json!({ "start": bound, "end": bound, "survivors": [], "waiting_for": awaited })
+            json!({ "start": bound, "end": bound, "survivors": [], "waiting_for": awaited, "has_steady_member": true })
         };
         Check {
             nodes: 20_000,
@@ -130,10 +130,17 @@ mod tests {
     }
 
     #[test]
+    fn no_name_explains_a_range_whose_members_have_all_been_off() {
+        let mut check = lost(&[&[1], &[1]]);
+        check.no_quorum[1].has_steady_member = false;
+        assert_eq!(["00000001", "all"].map(|gone| passes(&check, gone)), [false, true]);
+    }
+
+    #[test]
     fn an_intact_range_may_rest_on_an_old_disk() {
         let mut check = lost(&[&[1]]);
         check.no_quorum[0].recovery_risk = RecoveryRisk::NoneUnlessRestored;
-        assert!(ensure_vouched(&check, &[]).unwrap_err().to_string().contains("with --intact"));
+        assert!(ensure_vouched(&check, &[]).unwrap_err().concat().contains("with --intact"));
         assert!(passes(&check, "00000001"));
     }
 

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, stream};
 use ringkeep_core::{Boot, Doubtful, RecoveryOrder, RecoveryPlan, Span, codec, hosts_min};
 use ringkeep_json::{Blob, Bounds, Check, Doubts, LostRange, Recover, RingId};
@@ -116,8 +116,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     }
     if !tasks.is_empty() {
         warning(&tasks).iter().for_each(|line| note(line));
-        if !args.intact {
-            gone::ensure_vouched(&check, &args.gone)?;
+        if !args.intact
+            && let Err(advice) = gone::ensure_vouched(&check, &args.gone)
+        {
+            advice.iter().for_each(|line| note(line));
+            bail!("nothing was changed: nodes behind a cut may still serve these ranges");
         }
         if !args.yes {
             confirm()?;
