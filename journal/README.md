@@ -21,6 +21,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [The protocol's thread only looks a lane's packets over](decisions/the-protocols-thread-only-looks-packets-over.md)
 - 2027-01-10 [The log can't judge between two keys](decisions/the-log-cannot-judge-its-own-keys.md)
 - 2027-01-10 [The heir settles a write](decisions/the-heir-settles-a-write.md)
+- 2027-01-10 [The disk's owner paces its background work](decisions/one-gate-for-background-work.md)
 - 2027-01-10 [The core mixes only with 0.4.1, and writes only with trails](decisions/mixing-only-with-0.4.1.md)
 - 2027-01-10 [Sums that fellows can check](decisions/sums-that-fellows-can-check.md) ([superseded](decisions/refusing-a-lone-state.md))
 - 2027-01-10 [Silence clears no node that has lost time](decisions/silence-clears-no-lost-time.md)
@@ -36,6 +37,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [No relay to a node that answers](decisions/no-relay-to-a-node-that-answers.md)
 - 2027-01-10 [No lease keeps promise 9](decisions/no-lease-keeps-promise-9.md) ([superseded](decisions/a-recovery-needs-word-of-who-is-gone.md))
 - 2027-01-10 [Missed orders are passed on](decisions/missed-orders-are-passed-on.md) ([superseded in part](bugs/orders-and-graves-removed-last-copies.md))
+- 2027-01-10 [Hubs, keys and seeds stay trusted](decisions/hubs-keys-and-seeds-stay-trusted.md)
 - 2027-01-10 [Gets that allow an age](decisions/gets-that-allow-an-age.md)
 - 2027-01-10 [Every retirement is stored first](decisions/every-retirement-is-stored-first.md)
 - 2027-01-10 [Every node hears of a recovery](decisions/every-node-hears-of-a-recovery.md) ([superseded](decisions/word-of-a-recovery-has-a-mandate.md))
@@ -54,6 +56,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [A write is refused if most of its members were strangers](decisions/strangers-are-refused.md)
 - 2027-01-10 [A switch stops the nodes that it shuts out](decisions/a-switch-stops-the-nodes-that-it-shuts-out.md)
 - 2027-01-10 [A span moves before it is split](decisions/a-span-moves-before-it-is-split.md)
+- 2027-01-10 [A seal that is found goes by digests](decisions/a-found-seal-goes-by-digests.md)
 - 2027-01-10 [A run is first compared by hash](decisions/a-run-is-first-compared-by-hash.md)
 - 2027-01-10 [A roster needs a second word](decisions/a-roster-needs-a-second-word.md) ([superseded in part](decisions/a-chosen-roster-is-attested.md))
 - 2027-01-10 [A ring declares that it has grown](decisions/a-ring-declares-that-it-has-grown.md)
@@ -61,13 +64,14 @@ Each design: its problem, the options that were tried, and why one was chosen.
 - 2027-01-10 [A restarted orderer goes last](decisions/a-restarted-orderer-goes-last.md)
 - 2027-01-10 [A region's cut leaves more time for requests](decisions/a-cut-leaves-time-for-requests.md)
 - 2027-01-10 [A recovery reads caches](decisions/a-recovery-reads-caches.md) ([superseded in part](decisions/only-the-larger-side-recovers.md))
-- 2027-01-10 [A recovery needs word of who is gone](decisions/a-recovery-needs-word-of-who-is-gone.md)
+- 2027-01-10 [A recovery needs word of who is gone](decisions/a-recovery-needs-word-of-who-is-gone.md) ([superseded](bugs/true-names-undid-a-live-ring.md))
 - 2027-01-10 [A recovery doubts a discredited disk](decisions/a-recovery-doubts-a-discredited-disk.md)
 - 2027-01-10 [A member's steps back count against writes](decisions/a-members-retreats-count.md) ([superseded](decisions/an-old-write-replaces-no-newer-one.md))
 - 2027-01-10 [A manual for a newcomer](decisions/a-manual-for-a-newcomer.md)
 - 2027-01-10 [A lease would stop old members](decisions/a-lease-would-stop-old-members.md) ([superseded](decisions/no-lease-keeps-promise-9.md))
 - 2027-01-10 [A get watches its record arrive](decisions/a-get-watches-its-record-arrive.md) ([superseded in part](bugs/one-slow-member-failed-long-gets.md))
 - 2027-01-10 [A flood is no slow line](decisions/a-flood-is-no-slow-line.md)
+- 2027-01-10 [A far teller is asked about](decisions/a-far-teller-is-asked-about.md)
 - 2027-01-10 [A chosen roster is attested](decisions/a-chosen-roster-is-attested.md)
 - 2027-01-10 [A busy gateway is its own hub](decisions/a-busy-gateway-is-its-own-hub.md)
 - 2027-01-10 [A bundle is admitted range by range](decisions/a-bundle-is-admitted-range-by-range.md)
@@ -183,6 +187,7 @@ Measurements and campaigns of tests, as they stood on their day.
 - 2027-01-10 [Where the time goes at full size](figures/where-the-time-goes.md)
 - 2027-01-10 [What the fixes of 0.5.1 cost each interface](figures/what-the-fixes-of-0.5.1-cost.md)
 - 2027-01-10 [What stops a small ring, and a gateway](figures/what-stops-a-small-ring.md)
+- 2027-01-10 [What is left on narrow lines in 0.5.1](figures/narrow-lines-in-0.5.1.md)
 - 2027-01-10 [What is left for 0.5.1](figures/what-is-left-for-0.5.1.md)
 - 2027-01-10 [What a wake-up costs](figures/what-a-wake-up-costs.md)
 - 2027-01-10 [What 0.5.0 has left open](figures/what-0.5.0-has-left-open.md)
@@ -253,6 +258,10 @@ Measurements and campaigns of tests, as they stood on their day.
 
 Each fault: how it showed, its cause, and what was done about it.
 
+- 2027-01-11 [True names undid a live ring](bugs/true-names-undid-a-live-ring.md)
+- 2027-01-11 [An heir lacks a hot key's notes](bugs/an-heir-lacks-a-hot-keys-notes.md)
+- 2027-01-11 [A farther relay passed for a queue](bugs/a-farther-relay-passed-for-a-queue.md)
+- 2027-01-11 [A busy ring never told of a holder](bugs/a-busy-ring-never-told-of-a-holder.md)
 - 2027-01-10 [`verify` passed unnamed parts of two backups](bugs/verify-passed-two-backups.md)
 - 2027-01-10 [`revert` covered only its archive's prefix, and did not say so](bugs/revert-hid-its-prefix.md)
 - 2027-01-10 [`revert` counted an age by the operator's clock](bugs/revert-went-by-the-operators-clock.md)
@@ -261,7 +270,8 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [`erase` spent the reserve](bugs/erase-spent-the-reserve.md)
 - 2027-01-10 [`erase` guessed who may have a value](bugs/erase-guessed-who-may-have-a-value.md)
 - 2027-01-10 [`erase` forgot three kinds of holder](bugs/erase-forgot-three-kinds-of-holder.md)
-- 2027-01-10 [`erase` forgot a holder with its neighbours' disks](bugs/erase-forgot-a-holder-with-its-neighbours.md)
+- 2027-01-10 [`erase` forgot a holder with its neighbours' disks](bugs/erase-forgot-a-holder-with-its-neighbours.md) ([superseded](bugs/erase-forgot-a-holder-until-the-recovery.md))
+- 2027-01-10 [`erase` forgot a holder until the recovery](bugs/erase-forgot-a-holder-until-the-recovery.md)
 - 2027-01-10 [`delete_many` deleted the key of a `Put`](bugs/delete-many-deleted-a-put.md)
 - 2027-01-10 [`delete --from` used a cut export that had no marks](bugs/a-cut-list-with-no-marks-deleted-keys.md)
 - 2027-01-10 [`delete --from` took a cut export for whole](bugs/delete-took-a-cut-export.md)
@@ -307,7 +317,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [Many connections' questions about one set took no turns](bugs/questions-about-a-set-took-no-turns.md)
 - 2027-01-10 [Links were taken for the files that they lead to](bugs/links-were-taken-for-their-files.md)
 - 2027-01-10 [Known issues that had no test](bugs/known-issues-that-had-no-test.md)
-- 2027-01-10 [Hashing a range held requests up](bugs/hashing-a-range-held-requests-up.md)
+- 2027-01-10 [Hashing a range held requests up](bugs/hashing-a-range-held-requests-up.md) ([superseded](decisions/one-gate-for-background-work.md))
 - 2027-01-10 [HTTP readers of one large set took no turns](bugs/http-readers-of-a-set-took-no-turns.md)
 - 2027-01-10 [Growth was declared too soon](bugs/growth-was-declared-too-soon.md)
 - 2027-01-10 [Graves kept a range a copy short](bugs/graves-kept-a-range-a-copy-short.md)
@@ -351,6 +361,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A rewritten input, a cut archive file, and a clock that was set ahead](bugs/three-leads-in-files-and-clocks.md)
 - 2027-01-10 [A resumed import undid an edit with a key's later line](bugs/a-later-line-undid-an-edit.md)
 - 2027-01-10 [A restarted member's report lost the write that it had](bugs/a-forks-report-lost-the-write.md)
+- 2027-01-10 [A restart waited for a sync for each span](bugs/a-restart-waited-for-a-sync-for-each-span.md)
 - 2027-01-10 [A restart behind a full modem stopped the ring's writes](bugs/a-full-modem-broke-the-time.md)
 - 2027-01-10 [A repeated delete had another version](bugs/a-repeated-delete-had-another-version.md)
 - 2027-01-10 [A recovery's listing spun for ever on a cold disk](bugs/a-cold-listing-spun.md)
@@ -359,6 +370,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A range that the ring had outgrown looked served](bugs/an-outgrown-range-looked-served.md)
 - 2027-01-10 [A range moved onto paused nodes, and a write began late](bugs/a-range-moved-onto-paused-nodes.md)
 - 2027-01-10 [A raised round undid a put](bugs/a-raised-round-undid-a-put.md)
+- 2027-01-10 [A purge passed for a dead disk](bugs/a-purge-passed-for-a-dead-disk.md)
 - 2027-01-10 [A proxy added an age past the checksum](bugs/a-proxy-added-an-age.md)
 - 2027-01-10 [A node was ready before it had caught up](bugs/a-node-was-ready-before-it-had-caught-up.md)
 - 2027-01-10 [A node that was off for long kept ended ranges](bugs/a-returning-node-kept-ended-ranges.md)
@@ -371,6 +383,8 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A new replica could not answer in an outage](bugs/a-new-replica-could-not-answer-in-an-outage.md)
 - 2027-01-10 [A new key hid a recovery from its old members](bugs/a-new-key-hid-a-recovery.md)
 - 2027-01-10 [A mistimed suspend passed for lost time](bugs/a-mistimed-suspend-passed-for-lost-time.md)
+- 2027-01-10 [A member read a whole range at once](bugs/a-member-read-a-whole-range-at-once.md)
+- 2027-01-10 [A lost grave passed for no change](bugs/a-lost-grave-passed-for-no-change.md)
 - 2027-01-10 [A long timeout stopped the Python client's writes](bugs/a-long-timeout-stopped-python-writes.md)
 - 2027-01-10 [A long `SET` through a home uplink is sent twice, and then refused](bugs/a-long-set-is-sent-twice.md)
 - 2027-01-10 [A long MGET was told to try again, for ever](bugs/a-long-mget-was-told-to-try-again.md) ([superseded](bugs/a-slow-line-was-told-to-try-again.md))
@@ -381,8 +395,11 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A leaver dropped its copy beside a silent newcomer](bugs/a-leaver-went-beside-a-silent-newcomer.md)
 - 2027-01-10 [A later timeline passed for lost time](bugs/a-later-timeline-passed-for-lost-time.md)
 - 2027-01-10 [A go-between cast any node's vote](bugs/a-go-between-cast-any-nodes-vote.md)
+- 2027-01-10 [A get slept through its range's return](bugs/a-get-slept-through-its-ranges-return.md)
 - 2027-01-10 [A gateway took its time from a clock that was not set](bugs/a-gateway-took-an-unset-time.md)
 - 2027-01-10 [A gateway restarted at each step of its wall clock](bugs/a-gateway-had-nobody-to-vouch.md)
+- 2027-01-10 [A full member never matched](bugs/a-full-member-never-matched.md)
+- 2027-01-10 [A found seal waited for hashing](bugs/a-found-seal-waited-for-hashing.md)
 - 2027-01-10 [A flipped bit in an archive passed for the value, and a blank line shut the archive](bugs/a-flipped-bit-in-an-archive.md)
 - 2027-01-10 [A fast clock passed for a queue](bugs/a-fast-clock-passed-for-a-queue.md)
 - 2027-01-10 [A failed spill shifted a pile's places](bugs/a-failed-spill-shifted-a-pile.md)
@@ -391,6 +408,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-10 [A cut-off third could recover, and so could an old node's walk](bugs/a-cut-off-third-could-recover.md) ([superseded](decisions/a-recovery-needs-word-of-who-is-gone.md))
 - 2027-01-10 [A cursor with no era missed a restore](bugs/a-cursor-with-no-era-missed-a-restore.md)
 - 2027-01-10 [A copy of a write left after the write had ended](bugs/a-copy-left-after-its-write-had-ended.md)
+- 2027-01-10 [A cold start failed requests](bugs/a-cold-start-failed-requests.md)
 - 2027-01-10 [A busy disk dropped the digest of a repair](bugs/a-busy-disk-dropped-a-repairs-digest.md)
 - 2027-01-10 [A burst of joins flooded the founders](bugs/a-burst-of-joins-flooded-the-founders.md)
 - 2027-01-10 [A broken retry spoke for the first try](bugs/a-broken-retry-spoke-for-the-first-try.md)
