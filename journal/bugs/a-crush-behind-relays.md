@@ -108,6 +108,10 @@ These were screened on the 30 hardest seeds, of which 5 to 7 fail unchanged:
 
 **To try next.** Leave the roster out of probes and bids to members that have it, and keep a slow relay from ordering ranges.
 
+## A fourth attempt
+
+[Trials of lines](trials-of-lines-prolonged-an-overload.md) were a part of it, and now rest. About a third fewer crushes fail a put. The rest stay open.
+
 ## Other failures among 12,000 seeds
 
 Seeds 31,000,000 to 31,012,000 ran at d35f627d, and replay only there. No answer was wrong and no write late. 53 were nodes that stopped for no reason,

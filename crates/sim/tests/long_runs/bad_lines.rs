@@ -1,8 +1,12 @@
 //! One member's line turns slow, lossy or throttled, and the node stays alive.
 
-use ringkeep_core::{Fitness, Mode, placement};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ringkeep_core::{Fitness, Mode, placement, wire};
 use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
-use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream, Waits};
+use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream, Waits, is};
 
 const NODES: usize = 12;
 
@@ -231,6 +235,27 @@ fn nobody_is_blamed_when_all_lines_are_alike() -> Checked {
         ring.finish()?;
     }
     Ok(())
+}
+
+/// Each question may have a fellow send 20 KB of ballast, and get as much back.
+#[test]
+fn a_choked_orderer_whose_fellows_are_no_better_off_soon_stops_asking_them() -> Checked {
+    let (mut ring, puts, _) = ring_and_puts(1)?;
+    (0..NODES).for_each(|m| ring.world.set_uplink(m, 0.5));
+    let (flood, mut seconds_with_questions) = (Stream { gap: 10 * MS, ..puts }, 0);
+    for _ in 0..40 {
+        let is_asked = Arc::new(AtomicBool::new(false));
+        let noted = is_asked.clone();
+        ring.world.screen(0..NODES, move |message| {
+            noted.fetch_or(is!(Sounding(wire::Sounding::AreYouWell { is_choked: true }))(message), Relaxed);
+            false
+        });
+        ring.stream(&flood, SECOND)?;
+        ring.world.lift_snares();
+        seconds_with_questions += u32::from(is_asked.load(Relaxed));
+    }
+    assert!((1..16).contains(&seconds_with_questions), "{seconds_with_questions}");
+    ring.finish_quietly()
 }
 
 #[test]

@@ -38,6 +38,9 @@ const GAP: Duration = ms(250);
 const SHORT_REST: Duration = secs(1);
 /// After a failure that led nowhere. Also how long a trial speaks for a line, and fellows have to answer.
 const REST: Duration = secs(5);
+/// After a choke, if no fellows were found to do better. Each inquiry has them all send ballast, some of it over this very
+/// line, which would keep an overload going.
+const CHOKED_REST: Duration = secs(30);
 
 #[derive(Default)]
 enum Stage {
@@ -229,7 +232,8 @@ impl LineJudge {
                     // The trouble may have been a cut, which these answers show to be over.
                     (self.allowance, self.stage) = (2 * *took, Stage::Due(cx.wake_after(Duration::ZERO)));
                 } else if cx.now >= *give_up_at {
-                    (self.stage, self.score.streak, self.rest_until) = (Stage::Idle, 0, cx.now + REST);
+                    let rest = if was_choked { CHOKED_REST } else { REST };
+                    (self.stage, self.score.streak, self.rest_until) = (Stage::Idle, 0, cx.now + rest);
                 } else if cx.is_due(*ask_at) {
                     *ask_at = cx.wake_after(GAP);
                     let is_new = |id: &Id| !well.contains_key(id) && fellows.iter().all(|it| it.id() != *id);
