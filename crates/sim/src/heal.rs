@@ -185,6 +185,8 @@ impl Ring {
     pub(crate) fn judge_after_miss(&mut self, miss: Violation) -> Violation {
         self.forbid_failures(false);
         self.stop_followers();
+        // No time passes while a tripped wire waits for its fault.
+        (self.world.tripwire, self.world.tripped) = (None, None);
         if !(7..=9).any(|number| miss.kind.contains(&format!("promise {number}"))) {
             return miss;
         }
@@ -333,5 +335,14 @@ fn a_miss_hides_no_later_breach() -> Checked {
         ring.world.fail(breach, String::new());
         assert_eq!(ring.judge_after_miss(Violation::new(miss, "")).kind, breach);
     }
+    Ok(())
+}
+
+#[test]
+fn a_miss_is_judged_though_a_wire_has_just_been_tripped() -> Checked {
+    let mut ring = Ring::formed(1, crate::Settings::default(), 0..3)?;
+    ring.begin_write(0, "open", true);
+    ring.world.tripped = Some(0);
+    assert_eq!(ring.judge_after_miss(Violation::new("promise 9", "")).kind, "promise 9");
     Ok(())
 }
