@@ -5,6 +5,11 @@ Fresh seeds from 91,000,000 on ran with debug assertions, on the core as it was 
 | core | seeds | failed | losses and wrong answers |
 | --- | --- | --- | --- |
 | 93bbd6b5, before the mends below | 11,100 | 15, or one in 740 | 0 |
+| 1b2004f1, with those of bids, rosters and storms | 1,200 | 0 | 0 |
+| 8267f190, with that of breaks too | 2,100 | 2 | 0 |
+| e6c9c9b2 or later, with [the rest after a choke](../bugs/trials-of-lines-prolonged-an-overload.md) | 2,100 | 4 | 0 |
+
+That is 16,500 in all, short of the 20,000 that were aimed at. After the mends 6 of 5,400 failed, or one in 900. **The aim of one in 5,000 is not met.**
 
 ## By cause
 
@@ -28,6 +33,21 @@ The rest were put with a cause by their last state and the messages before it, u
 | An edited copy ties with a sound one, and the third member is hollow. | 880301815 | | [Open](#a-tie-beside-a-hollow-member) |
 
 81001668 is from an earlier campaign, and still failed at 93bbd6b5. 81001067, from the same one, passes on both cores, and so could not be traced.
+
+## After the mends
+
+All are open. Seeds 118 and 310 are among those that CI runs, and are not counted above.
+
+| seed | failure | cause |
+| --- | --- | --- |
+| 118 at 8267f190, 91014960 | A write failed after a crush, with hidden nodes. | [A crush behind relays](../bugs/a-crush-behind-relays.md) |
+| 91012855 | `cannot_tell`, after a crush | It came 39.95 s after its range's recovery had ended. The judge allows 40 s from the first disk that had that roster, and the manual a minute. The judge is unchanged. |
+| 91012872 | A range did not settle in time, with hidden nodes. | Its two pieces, on either side of the ring's zero, kept two orderers for 20 s. Why neither gave way was not traced. |
+| 91014971, and 310 at 9896cb96 | A write was overdue among joins and leaves. | In 310 a newcomer took over a hot key, and held its writes for seconds while it served other keys. By reading, it may wait for that key's dropped notes. 91014971 was not traced. |
+| 91016079 | | Not traced |
+| 91016315 | | Not traced |
+
+Seed 91014971 also hung the simulator: a fault's wire was tripped as the write failed, and no time passed while the rest were awaited. That is mended, and `a_miss_is_judged_though_a_wire_has_just_been_tripped` shows it.
 
 ## A crush that moved a range
 
