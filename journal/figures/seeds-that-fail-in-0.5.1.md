@@ -44,8 +44,8 @@ All are open. Seeds 118 and 310 are among those that CI runs, and are not counte
 | 91012855 | `cannot_tell`, after a crush | It came 39.95 s after its range's recovery had ended. The judge allows 40 s from the first disk that had that roster, and the manual a minute. The judge is unchanged. |
 | 91012872 | A range did not settle in time, with hidden nodes. | Its two pieces, on either side of the ring's zero, kept two orderers for 20 s. Why neither gave way was not traced. |
 | 91014971, and 310 at 9896cb96 | A write was overdue among joins and leaves. | In 310 a newcomer took over a hot key, and held its writes for seconds while it served other keys. By reading, it may wait for that key's dropped notes. 91014971 was not traced. |
-| 91016079 | | Not traced |
-| 91016315 | | Not traced |
+| 91016079 | `cannot_tell`, after a crush, with hidden nodes and no recovery | Not traced |
+| 91016315 | A write was overdue among joins and leaves. | Not traced |
 
 Seed 91014971 also hung the simulator: a fault's wire was tripped as the write failed, and no time passed while the rest were awaited. That is mended, and `a_miss_is_judged_though_a_wire_has_just_been_tripped` shows it.
 
