@@ -69,6 +69,7 @@ A mend would let a hollow member's copy of the same version break a tie. That ch
 
 The test of rare seeds expected a failure, and CI left it out. So the rate could double unseen, as it did before 0.5.0.
 `no_more_seeds_miss_a_promise_of_service_than_were_measured` now runs 1,000 seeds in CI. It fails at any wrong answer, and at more misses than the measured rate explains.
+Its own seeds all passed on the last core, so it goes by 6 in 6,400. Replicas that differ, and records that stay on a former holder, are errors.
 So few seeds show only a rise of several times. A smaller one still takes a campaign.
 
 The judge excused `cannot_tell` after a recovery for 14 s from a bid for any range. Only a bid for that key's range counts now.

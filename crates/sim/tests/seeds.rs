@@ -42,7 +42,10 @@ fn gives_its_service(seed: u64, options: &Options) -> Checked<bool> {
         "promise 12: a follower does not catch up",
         "a node stopped for no reason",
     ];
-    let is_miss = |kind: &str| MISSES.iter().any(|it| kind.contains(it)) && !kind.contains("under three");
+    const BREACHES: [&str; 3] = ["under three copies", "replicas differ", "records stay on a former holder"];
+    let is_miss = |kind: &str| {
+        MISSES.iter().any(|it| kind.contains(it)) && !BREACHES.iter().any(|it| kind.contains(it))
+    };
     match run(seed, options).verdict {
         Err(violation) if is_miss(&violation.kind) => Ok(false),
         verdict => verdict.map(|()| true),
@@ -52,7 +55,7 @@ fn gives_its_service(seed: u64, options: &Options) -> Checked<bool> {
 /// The rate is that of journal/figures/seeds-that-fail-in-0.5.1.md.
 #[test]
 fn no_more_seeds_miss_a_promise_of_service_than_were_measured() -> Checked {
-    let measured = Measured { misses: 15, seeds: 11_100 };
+    let measured = Measured { misses: 6, seeds: 6_400 };
     demand_no_worse(1_000, measured, |seed| gives_its_service(1_000_000 + seed, &Options::default()))
 }
 
