@@ -55,32 +55,37 @@ fn a_member_that_lies_breaks_no_promise() {
     keep_every_promise(Twist::Liar, Measured { misses: 0, seeds: 300 }, &[Plight::Lied]);
 }
 
-/// What its rare failures are is in the journal's `what-an-odd-node-found`.
-fn bear_an_odd_node(twist: Twist, measured: Measured) {
+/// Of so many seeds, `failed` had a wrong answer, a panic, and anything else. Each sort is held to its own rate. They
+/// are a known issue, and the journal's `what-an-odd-node-found` lists them.
+fn bear_an_odd_node(twist: Twist, seeds: u64, failed: [u64; 3]) {
     let options = Options { twist: Some(twist), ..Options::default() };
     let summary = campaign(0..SEEDS, &[], rayon::current_num_threads(), false, &options);
-    let misses: usize = summary.failures.values().map(|seeds| seeds.len()).sum();
     assert!(summary.totals.plights.has(Plight::Lied), "{summary}");
-    assert!(
-        summary.failures.keys().all(|kind| !kind.contains("wrong answer where the odd node has no")),
-        "{summary}"
-    );
-    assert!(misses as u64 <= measured.misses_max(SEEDS), "{summary}");
+    let mut counts = [0; 3];
+    for (kind, found) in &summary.failures {
+        let may_be_wrong = failed[0] > 0 && kind.ends_with("has a seat");
+        assert!(may_be_wrong || !kind.starts_with("a wrong answer"), "{summary}");
+        let sort = ["a wrong answer", "panic"].iter().position(|it| kind.starts_with(it));
+        counts[sort.unwrap_or(2)] += found.len() as u64;
+    }
+    for (count, misses) in counts.into_iter().zip(failed) {
+        assert!(count <= Measured { misses, seeds }.misses_max(SEEDS), "{summary}");
+    }
 }
 
 #[test]
 fn a_disk_that_is_edited_in_any_row_stops_no_other_range() {
-    bear_an_odd_node(Twist::EditedDisk, Measured { misses: 2, seeds: 450 });
+    bear_an_odd_node(Twist::EditedDisk, 450, [0, 1, 1]);
 }
 
 #[test]
 fn a_program_that_garbles_any_message_seldom_stops_another_range() {
-    bear_an_odd_node(Twist::Garbler, Measured { misses: 20, seeds: 400 });
+    bear_an_odd_node(Twist::Garbler, 400, [2, 0, 18]);
 }
 
 #[test]
 fn a_program_that_sends_other_nodes_messages_seldom_stops_a_far_range() {
-    bear_an_odd_node(Twist::Mimic, Measured { misses: 7, seeds: 400 });
+    bear_an_odd_node(Twist::Mimic, 400, [0, 2, 5]);
 }
 
 #[test]

@@ -252,7 +252,8 @@ impl Story<'_> {
             self.run_for(SECOND)?;
         }
         let (odd, program) = (self.ring.world.machines[self.odd].id(), self.ring.world.odd_program.as_ref());
-        self.keys.sort_by_key(|key| key.is_seated);
+        // The first failure is reported, so the worst come first.
+        self.keys.sort_by_key(|key| (key.wrong_answer.is_none(), key.is_seated));
         for key in &self.keys {
             let id = Id::of_key(&key.name);
             let has_ordered = key.is_seated && program.is_some_and(|it| it.ordered.contains(&id));
