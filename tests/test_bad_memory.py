@@ -146,3 +146,4 @@ def test_a_value_that_changes_is_not_sent_whole_over_http(lab: Lab, version: int
     time.sleep(1)
     assert alter(lab.processes[3].pid)
     assert value.replace(GOOD, BAD) not in (read_all if version == 1 else read_stream)(connection)
+    assert gateway.http("GET", "/v1/keys/k").body == value
