@@ -288,3 +288,32 @@ impl Walk {
         env.cx.wake_after(Duration::ZERO);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::types::{Ballot, RosterInfo, test_peer};
+
+    /// What is clear, and what is not, once every member of a roster that doesn't serve yet has reported.
+    fn after_reports(is_sealed: bool) -> (Vec<Span>, Vec<Span>) {
+        let mut bench = Bench::new();
+        let env = &mut bench.env();
+        let seats = vec![test_peer(2, "b"), test_peer(3, "c"), test_peer(4, "d")];
+        let roster = Roster::new(RosterInfo { serving: false, ..RosterInfo::first(seats) });
+        let route = Route { span: Span::ALL, roster: roster.clone(), ballot: Ballot::default() };
+        let mut clearance = Clearance::of(env, &[Span::ALL], false);
+        let sealed = is_sealed.then_some(roster.epoch);
+        let report = Report { sealed, route: Some(route), ..Report::empty(clearance.walks[0].tag, None) };
+        for seat in &roster.seats {
+            clearance.handle_report(env, &Sender::new(seat.contact, seat.boot), &report);
+        }
+        (clearance.take_unsealed().into_iter().map(|(span, _)| span).collect(), clearance.rest())
+    }
+
+    #[test]
+    fn a_roster_that_does_not_serve_yet_clears_its_span_only_while_unsealed() {
+        assert_eq!(after_reports(false), (vec![Span::ALL], vec![]));
+        assert_eq!(after_reports(true), (vec![], vec![Span::ALL]));
+    }
+}
