@@ -12,7 +12,8 @@
 The promises already allowed that refusal, and two tests that demanded more were changed:
 
 - The fault suite's judge lets a node refuse the writes that it is sent within 1 s of being resumed. Gets, unknown outcomes and other nodes get no excuse.
-- `a_report_that_nobody_awaits_teaches_no_route` sends a put as its node wakes from 30 s. Its deadline is now 42 s, so the put still has its time.
+  It holds after a pause of any length, which is more than needed. A write also loses up to 2 s from before the pause, so the shortest pause that can refuse one is near 1 s. No narrower bound was run, and one that is too tight would fail by chance.
+- `a_report_that_nobody_awaits_teaches_no_route` sends a put as its node wakes from 30 s. Its deadline is now 40 s, so the put still has its time.
 
 ## A step back that fell short
 

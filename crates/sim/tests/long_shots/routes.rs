@@ -9,9 +9,8 @@ const SLEEPER: usize = 0;
 const LEAVER: usize = 13;
 
 /// A key's orderer begins to leave, while a report that names it waits for a paused node.
-fn leave_behind_a_late_report(seed: u64) -> Checked<(Ring, String)> {
-    // A write that comes as the node wakes loses the length of its pause.
-    let deadline = std::time::Duration::from_secs(42);
+fn leave_behind_a_late_report(seed: u64, deadline: Micros) -> Checked<(Ring, String)> {
+    let deadline = std::time::Duration::from_micros(deadline);
     let settings = Settings { latency: Latency::Flat(80 * MS), deadline, ..Settings::default() };
     let mut ring = Ring::formed(seed, settings, 0..20)?;
     let key = ring.keys_of(LEAVER).next().unwrap();
@@ -32,7 +31,9 @@ fn leave_behind_a_late_report(seed: u64) -> Checked<(Ring, String)> {
 
 /// Whether a put succeeds that is sent `delay` after the late report has arrived.
 fn put_survives_a_late_report(seed: u64, delay: Micros) -> Checked<bool> {
-    let (mut ring, key) = leave_behind_a_late_report(seed)?;
+    // A write that comes as the node wakes loses the length of its pause.
+    let deadline = if delay == 0 { 40 * SECOND } else { 10 * SECOND };
+    let (mut ring, key) = leave_behind_a_late_report(seed, deadline)?;
     ring.run_for(30 * SECOND)?;
     ring.world.resume(SLEEPER);
     ring.run_for(delay)?;
@@ -90,7 +91,7 @@ fn a_write_does_not_circle_between_a_former_orderer_and_its_stale_route() -> Che
 
 #[test]
 fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_orderer() -> Checked {
-    let (mut ring, key) = leave_behind_a_late_report(1)?;
+    let (mut ring, key) = leave_behind_a_late_report(1, 10 * SECOND)?;
     while ring.world.machines[LEAVER].status().unwrap().predecessor.is_some() {
         ring.run_for(10 * MS)?;
     }
