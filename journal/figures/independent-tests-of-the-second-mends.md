@@ -37,3 +37,23 @@ The checkers of the second and fourth rows were not tried on planted errors. In 
 - `ringkeep get MISSING | ringkeep put KEY` stores an empty value.
 - One token's 65,536 write IDs give way by their fences, so a flood from clients with long timeouts may fail the token's others.
 - Not tried: memory snapshots under open lanes, ages across a recovery, and archives with indexes of earlier releases.
+
+## Tests of the mends
+
+Two more tests read the mends and tried them, at 9dbe523a and e6c9c9b2. All five finds are mended, and those mends have had no test of this kind.
+
+| kind | what happened |
+| --- | --- |
+| Loss | `recover --gone` took the true names of nodes that had left, from survivors that had been off, and undid the ring's writes. |
+| Wrong answer, twice | Each of [two mends of ages](../bugs/a-starter-took-a-thawed-members-time.md) left a way. |
+| False report, twice | `erase` forgot a holder while a range had no quorum, and in a ring that was never calm. |
+
+| what held | count |
+| --- | --- |
+| Batch items, each with a true status | 257,000, under 28 faults |
+| Swaps under short memory | 106,000 |
+| Recorded loads, with power cuts at changes of roster, wrong clocks, altered disks, and an upgrade from 0.5.0 through the switch | 221,000 tries |
+| Power cuts with one altered disk | 12; no acknowledged put was lost or altered |
+
+**One recorded load with three copies served altered bytes,** after a power cut with one altered disk. In a staging, only puts that were unanswered at the cut came back altered, which is the known issue of made-up writes. That load's record was not kept, so this is not confirmed for it.
+In four of the twelve cuts one or two keys stayed refused, as the limit on restarted members that disagree allows. By reading, waiting bundles skip the check for a withdrawn token.

@@ -6,10 +6,12 @@
 
 | what | where it stands |
 | --- | --- |
-| A write undoes a newer one if all of its key's members' clocks run at under half speed | [Any bound leaves some rate](../decisions/an-old-write-replaces-no-newer-one.md), and a lower one refuses more sound writes. |
-| A write that is made up on a stopped disk | [Refusing it was built, and failed](../decisions/refusing-a-lone-state.md). No rule on today's disks can tell it. Shares of a key, with a refusal of what they can't check, might, and are not built. |
-| A changed program names a roster for any span; a called-off order is replayed | [The list](../decisions/what-one-node-can-change.md) has these, and the other entries that have no guard. Messages to entry nodes, the clock and the overlay are not yet classed. |
-| Seeds 81001067 and 81001668 | [Each failed a request](../bugs/a-range-moved-onto-paused-nodes.md#fresh-seeds-for-this-fix-and-that-of-slow-clocks), with no wrong answer. Neither is traced. |
+| A write that is made up on a stopped disk | [Refusing a lone state](../decisions/refusing-a-lone-state.md) was built, and failed. [Sums by fellows](../decisions/sums-that-fellows-can-check.md) would tell a made-up put, and no delete, and are not built. |
+| A changed program claims a near range, lies about the time, or replays a called-off order | [The list](../decisions/what-one-node-can-change.md) has these. Of [1,250 seeds with an odd node](../bugs/what-an-odd-node-found.md#still-open), two had a wrong answer and two an orderer's panic. None of the four is traced. |
+| A starter beside a thawed member, where the ring's lead equals the freeze | [By reading](../bugs/a-starter-took-a-thawed-members-time.md). Saving the lead is not built. |
+| Two leads by reading | After suspends, `bears_out` allows up to 2.25 s of lost time, against the promised half second. `trimmed_to` drops notes before the member has stored the sweep's past. |
+
+No fix is known for old members whom an operator [falsely calls gone](../decisions/a-recovery-needs-word-of-who-is-gone.md), for [clocks at under half speed](../decisions/an-old-write-replaces-no-newer-one.md), or for the kernel's buffers.
 
 The promises gained two lines that a second reader called new limits: a cache stays while its range has no quorum, and a set-aside record stays until it is removed. Both keep last copies, against promise 3's two days.
 
@@ -17,6 +19,8 @@ The promises gained two lines that a second reader called new limits: a cache st
 
 [The latest tests](independent-tests-of-the-speed-changes.md) tried the rest.
 
+- The last mends of `recover --gone`, of `erase`'s registers, of ages after a start, and of the gauge behind relays
+- Seals that are finished by digests, attested rosters, suspends and far tellers, which [a test aimed at](independent-tests-of-the-second-mends.md#tests-of-the-mends) and could not confirm that it reached
 - Unchecked mandates, and a dismissal from behind a NAT
 - The turns that ranges take after a cut, the questions to a swamped node, and the ticks that order undated caches
 - A gateway as its own hub under faults, and memory snapshots under open lanes
