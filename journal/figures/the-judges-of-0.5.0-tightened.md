@@ -30,4 +30,4 @@ In the first, newcomers took 3 to 4 s to listen, and gets that asked a member on
 
 `a_gentle_copy_is_paced_by_the_bytes_that_come` gave one seed 30 s, and failed after unrelated changes with 2,095 of 2,100 copies made. Builds from before those missed in 3 to 7 of 30 reshuffles.
 Counts every 2 s showed one receiver that took five records a second to its end. That is its gentle pace for the deflated bytes, and ten times the pace that the story guards against. Whether it ends in time depends on how many records fall to that node.
-The story keeps its 30 s, and now holds the share of seeds that miss it: 25 of 100 were measured. It no longer demands that the first seed is among those that don't.
+The story keeps its 30 s, and now holds the share of seeds that miss it: 25 of 100 were measured. It no longer demands that the first seed is among those that don't. After a second reading, every seed must also end within 60 s.

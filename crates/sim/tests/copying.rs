@@ -172,9 +172,14 @@ fn are_deflated_copies_done_in_time(seed: u64) -> Checked<bool> {
     ring.wait_for(&tags)?;
     ring.run_for(60 * SECOND)?;
     [0, 6].into_iter().for_each(|m| ring.world.destroy(m));
-    ring.run_for(30 * SECOND)?;
-    let held = |m: usize| ring.world.machines[m].disk.ids(Table::Records).len();
-    Ok(ring.running().into_iter().map(held).sum::<usize>() == 7 * tags.len())
+    let mut is_done_after = |time| {
+        ring.run_for(time)?;
+        let held = |m: usize| ring.world.machines[m].disk.ids(Table::Records).len();
+        Checked::Ok(ring.running().into_iter().map(held).sum::<usize>() == 7 * tags.len())
+    };
+    let is_in_time = is_done_after(30 * SECOND)?;
+    assert!(is_done_after(30 * SECOND)?, "seed {seed} has not ended in a minute");
+    Ok(is_in_time)
 }
 
 #[test]
