@@ -184,6 +184,7 @@ Each design: its problem, the options that were tried, and why one was chosen.
 
 Measurements and campaigns of tests, as they stood on their day.
 
+- 2027-01-11 [A second reading of the changed tests and promises](figures/a-second-reading-of-the-later-mends.md)
 - 2027-01-10 [Where the time goes at full size](figures/where-the-time-goes.md)
 - 2027-01-10 [What the fixes of 0.5.1 cost each interface](figures/what-the-fixes-of-0.5.1-cost.md)
 - 2027-01-10 [What stops a small ring, and a gateway](figures/what-stops-a-small-ring.md)
@@ -259,7 +260,9 @@ Measurements and campaigns of tests, as they stood on their day.
 Each fault: how it showed, its cause, and what was done about it.
 
 - 2027-01-11 [True names undid a live ring](bugs/true-names-undid-a-live-ring.md)
+- 2027-01-11 [Trials of lines prolonged an overload](bugs/trials-of-lines-prolonged-an-overload.md)
 - 2027-01-11 [An heir lacks a hot key's notes](bugs/an-heir-lacks-a-hot-keys-notes.md)
+- 2027-01-11 [A very slow copy outlasted the time that its judge allows](bugs/a-slow-copy-outlasted-its-judges-time.md)
 - 2027-01-11 [A farther relay passed for a queue](bugs/a-farther-relay-passed-for-a-queue.md)
 - 2027-01-11 [A busy ring never told of a holder](bugs/a-busy-ring-never-told-of-a-holder.md)
 - 2027-01-10 [`verify` passed unnamed parts of two backups](bugs/verify-passed-two-backups.md)

@@ -159,7 +159,11 @@ def test_no_put_is_left_out_or_lost(stage: Stage, role: str, ask: Callable[[Stag
     is_wrong = ask(stage)
     time.sleep(4)
     stage.lab.emulate()
-    wait_for(lambda: is_sound(stage.gateway, len(stage.lab.nodes) - 1), "a healed ring")
+    try:
+        wait_for(lambda: is_sound(stage.gateway, len(stage.lab.nodes) - 1), "a healed ring")
+    except AssertionError as error:
+        error.add_note(str(stage.gateway.http("GET", "/v1/check").json))
+        raise
     assert not is_wrong
     assert [stage.gateway.http("GET", f"/v1/keys/{key}").body for key in stage.keys] == [b"first"] * ASKED
     wait_for(lambda: follow(stage), "the follower to have every put", 20)

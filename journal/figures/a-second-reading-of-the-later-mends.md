@@ -43,3 +43,10 @@ New tests and the product's code were read only where an old test depends on the
 
 No added line or commit message names an issue number or a path of the machine, or tells how the work was divided.
 `journal/bugs/a-node-was-ready-before-it-had-caught-up.md` and about six other entries speak in the first person.
+
+## Since then
+
+Promise 15 has both clauses back, and the README is rewritten. The gentle copy has a hard bound. The odd node's wrong answers and panics have rates of their own. The deadlines in routes.rs, the advice on restoring disks, the follower's row, `gives_its_service` and the HTTP/2 reader are mended as advised, and what a suspend hides is a known issue.
+Those mends had no further reader. The excuse after waking, `uplink.rs`, the switch's case for hashing and a test for promise 8 after a restart are not done.
+
+One later change is weaker too, and had no reader: [a stored ring that grows late](../bugs/a-slow-copy-outlasted-its-judges-time.md) is a miss, where it was an error.

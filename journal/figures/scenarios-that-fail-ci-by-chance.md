@@ -80,6 +80,15 @@ Then four runs each of `e030977b` and `e3a77a0f` had one such failure, on the ol
 
 My guess was that the gateway is ready before it has listed the key's members or heard their time, so the write [loses the cut's time](../bugs/a-node-was-asked-the-time-a-second-late.md). That is true of a member, and a gateway had another cause.
 
+## A ring that did not heal after a snapshot
+
+**This is open, and can fail CI.** At `1a58ba3f`, in test_snapshots.py, `check` did not pass after the second round with three copies, nor in the two later tests of that ring, each of which waited 90 s. The run's logs were gone.
+The same program then passed 480 such rounds, many side by side, and `e030977b` passed 96. So it is rare, and may be old or new. The test now reports what `check` said.
+
+## nat.sh
+
+It failed about one run in five, until [a node kept to its new flows](../bugs/a-stale-flow-displaced-a-new-one.md). Side by side, nat.sh, addresses.sh and routers.sh then passed 12 runs of 12 each, and relays.sh 8 of 8.
+
 ## Mended earlier
 
 | scenario | cause | mend |
