@@ -44,6 +44,8 @@ impl Recalls {
             Command::Write(Write { tag: Some(tag), .. }) => {
                 ask_about_tag(env, claim, job, (tip, tag.print.name())) | !env.cx.is_due(until)
             }
+            // No more would fit. The wait would pass for silence, and the next member would then hold the write for seconds.
+            _ if 2 * known >= env.cx.config.trails.dropped_max => false,
             _ => until < job.refuse_at && !env.cx.is_due(until),
         }
     }
