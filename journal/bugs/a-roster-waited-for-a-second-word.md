@@ -9,7 +9,7 @@ A founder that restarted just as its ring first had three hosts left the ring un
 
 **Fix.** Such a roster [is attested](../decisions/a-chosen-roster-is-attested.md), which has the cost too.
 
-**On real processes,** on a crowded machine, the finder's test passed once and failed once. In the failure every live seat had taken the roster up, and as many gets were served as that roster had keys, 117. Another 67 keys of the same node's range were refused.
+**On real processes,** on a crowded machine, the finder's test passed three times and failed twice, each time for a part of the keys. In the first failure every live seat had taken the roster up, and as many gets were served as that roster had keys, 117. Another 67 keys of the same node's range were refused.
 By those counts the range was in two spans, as the one across zero is, and the other had not moved when four of its seven members stopped. That was not confirmed.
 
 **Tests.** In `crates/sim/tests/stalls.rs`, `a_roster_that_only_a_restarted_node_knows_serves` and `a_ring_forms_though_its_founder_restarts_before_the_others_have_heard`.
