@@ -262,6 +262,7 @@ Each fault: how it showed, its cause, and what was done about it.
 - 2027-01-11 [True names undid a live ring](bugs/true-names-undid-a-live-ring.md)
 - 2027-01-11 [Trials of lines prolonged an overload](bugs/trials-of-lines-prolonged-an-overload.md)
 - 2027-01-11 [An heir lacks a hot key's notes](bugs/an-heir-lacks-a-hot-keys-notes.md)
+- 2027-01-11 [A write waited for notes that had no room](bugs/a-write-waited-for-notes-that-had-no-room.md)
 - 2027-01-11 [A very slow copy outlasted the time that its judge allows](bugs/a-slow-copy-outlasted-its-judges-time.md)
 - 2027-01-11 [A farther relay passed for a queue](bugs/a-farther-relay-passed-for-a-queue.md)
 - 2027-01-11 [A busy ring never told of a holder](bugs/a-busy-ring-never-told-of-a-holder.md)

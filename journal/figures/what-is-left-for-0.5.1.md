@@ -9,7 +9,8 @@
 | A write that is made up on a stopped disk | [Refusing a lone state](../decisions/refusing-a-lone-state.md) was built, and failed. [Sums by fellows](../decisions/sums-that-fellows-can-check.md) would tell a made-up put, and no delete, and are not built. |
 | A changed program claims a near range, lies about the time, or replays a called-off order | [The list](../decisions/what-one-node-can-change.md) has these. Of [1,250 seeds with an odd node](../bugs/what-an-odd-node-found.md#still-open), two had a wrong answer and two an orderer's panic. None of the four is traced. |
 | A starter beside a thawed member, where the ring's lead equals the freeze | [By reading](../bugs/a-starter-took-a-thawed-members-time.md). Saving the lead is not built. |
-| Two leads by reading | After suspends, `bears_out` allows up to 2.25 s of lost time, against the promised half second. `trimmed_to` drops notes before the member has stored the sweep's past. |
+| A revert just after a suspend | `bears_out` allows up to 2.25 s of lost time, against the promised half second. It has no test. |
+| Four leads by reading | `trimmed_to` drops notes before the member has stored the sweep's past. `recover --gone` takes names from a survivor that slept or was cut off. `if_absent_since` can pass after a recovery that kept an older grave. Waiting bundles skip the check for a withdrawn token. |
 
 No fix is known for old members whom an operator [falsely calls gone](../decisions/a-recovery-needs-word-of-who-is-gone.md), for [clocks at under half speed](../decisions/an-old-write-replaces-no-newer-one.md), or for the kernel's buffers.
 
@@ -46,9 +47,12 @@ None of these was tried, and none loses a write.
 
 ## Not run
 
+- The cases of full nodes three times each on the last build: five of the six ran once there. Nor small memory, a slow processor or capped links with full ranges.
+- 2,000 joins into a loaded ring, a power cut in a storm, and `PLAN=bare` on real processes. The cost in time of the later mends, imports above all.
+- A real node with a changed program at seven copies, under faults.
 - A gateway's refusal of its excess among real members, and etcd beside this code.
 - The README's test command on 2 cores.
-- A large campaign of fresh seeds, the fault suite at full size, and most of the older cases. Those that recover without `--intact` now need `--gone`.
+- The fault suite at full size on a quiet machine, and most of the older cases. Those that recover without `--intact` now need `--gone`.
 
 With 200,000 records, 200 joins were still moving ranges after 110 s, where 0.5.0 rested after 79 s. That is one run of each, on builds and cores that differed. A second try, `ringkeep-load bench storm --nodes 8 --joins 200 --keys 200000 --seconds 15` on five crowded cores, was stopped after eight minutes, before even 0.5.0's run had ended.
 
